@@ -20,6 +20,8 @@ That replaces the refusal of unsigned negatives, and the sign that `decimal` gue
 - **Cost.** A trade with a fee takes 4,157 fuel for 4,109, and a transfer 1,914 for 1,890. A program that relied on wrapping aborts once it is rebuilt, until it says `unchecked`. The marketplace's filler is one. The hook uses the compiler's inner methods, so it rests on the pinned version.
 - **Wrong on the way.** A result of constants must stay a constant, or enums do not build. The prototype missed `**`. It also passed a misspelt flag to the compiler's evaluator, which a check of types found.
 - **Tests.** `test_kits.py` tries eight forms in eight types at their edges: each result is exact, or `overflow` exactly where it does not fit. The two older scripts now accept `overflow` for an amount that wraps.
+- **What it missed.** An independent test of 211 expressions, by a model, found three faults. `usize` has instructions of its own, so `usize(30) - 60` still wrapped. Beside a `u64` the compiler reads `-2` as a large number with no conversion, so `amount / -2` was 0.
+  And `x & -2` and `x ^ 0x80000000` aborted, though the guide exempts operations on bits. `test_kits.py` has all three now.
 
 ## Three more faults of the kit
 

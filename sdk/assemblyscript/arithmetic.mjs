@@ -12,20 +12,27 @@ import { asc, withoutParentheses } from "./compiler.mjs";
 /** @typedef {import("assemblyscript").Type} Type */
 /** @typedef {"add" | "sub" | "mul" | "pow" | "sign"} Check */
 
-const { BinaryOp, Token } = asc;
+const { BinaryOp, Constraints, Token } = asc;
 const OPERATORS = [
   ...[Token.Plus, Token.Plus_Equals, Token.Plus_Plus],
   ...[Token.Minus, Token.Minus_Equals, Token.Minus_Minus],
   ...[Token.Asterisk, Token.Asterisk_Equals],
 ];
+const OPERATORS_ON_BITS = [
+  ...[Token.Ampersand, Token.Bar, Token.Caret],
+  ...[Token.Ampersand_Equals, Token.Bar_Equals, Token.Caret_Equals],
+];
 /** @type {Map<number, Check>} */
 const INSTRUCTIONS = new Map([
   [BinaryOp.AddI32, "add"],
   [BinaryOp.AddI64, "add"],
+  [BinaryOp.AddSize, "add"],
   [BinaryOp.SubI32, "sub"],
   [BinaryOp.SubI64, "sub"],
+  [BinaryOp.SubSize, "sub"],
   [BinaryOp.MulI32, "mul"],
   [BinaryOp.MulI64, "mul"],
+  [BinaryOp.MulSize, "mul"],
 ]);
 
 export function checkArithmetic() {
@@ -34,12 +41,22 @@ export function checkArithmetic() {
   const { binary } = asc.Module.prototype;
   /** @type {{ compiler: Compiler, node: Node } | undefined} The operator that is being compiled. */
   let operator;
+  /** @type {WeakSet<Node>} The operands of operations on bits, whose signs do not matter. */
+  const masks = new WeakSet();
 
-  generator.compileExpression = function (expression, ...rest) {
+  generator.compileExpression = function (expression, type, constraints = Constraints.None) {
     const [outer, node] = [operator, withoutParentheses(expression)];
+    if (node instanceof asc.BinaryExpression && OPERATORS_ON_BITS.includes(node.operator))
+      [node.left, node.right].forEach((it) => masks.add(withoutParentheses(it)));
+    // Where it expects a `u64`, the compiler would read -2 as a large one, without a conversion.
+    if (type === asc.Type.u64 && isNegativeLiteral(node) && isChecked(this, node)) {
+      const signed = this.compileExpression(node, asc.Type.i64);
+      const isExplicit = (constraints & Constraints.ConvExplicit) !== 0;
+      return this.convertExpression(signed, asc.Type.i64, type, isExplicit, node);
+    }
     const isArithmetic = "operator" in node && OPERATORS.some((it) => it === node.operator);
     operator = isArithmetic && isChecked(this, node) ? { compiler: this, node } : undefined;
-    const code = compileExpression.call(this, expression, ...rest);
+    const code = compileExpression.call(this, expression, type, constraints);
     operator = outer;
     return code;
   };
@@ -61,7 +78,12 @@ export function checkArithmetic() {
       isInteger(to) &&
       from.isSignedIntegerValue !== to.isSignedIntegerValue &&
       (from.isSignedIntegerValue || from.size === to.size);
-    if (mayChangeSign && !isExplicit && isChecked(this, node))
+    if (
+      mayChangeSign &&
+      !isExplicit &&
+      !masks.has(withoutParentheses(node)) &&
+      isChecked(this, node)
+    )
       value = checked(this, node, "sign", from, [value]) ?? value;
     return convertExpression.call(this, value, from, to, isExplicit, node);
   };
@@ -73,6 +95,12 @@ export function checkArithmetic() {
  */
 function isChecked(compiler, node) {
   return !node.range.source.isLibrary && !compiler.currentFlow.is(asc.FlowFlags.UncheckedContext);
+}
+
+/** @param {Node} node */
+function isNegativeLiteral(node) {
+  const isNegated = node instanceof asc.UnaryPrefixExpression && node.operator === Token.Minus;
+  return isNegated && node.operand instanceof asc.IntegerLiteralExpression;
 }
 
 /** @param {Type} type */

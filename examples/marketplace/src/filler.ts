@@ -18,7 +18,7 @@ export function writeFiller(player: Bytes, bytes: i64): void {
 
   for (let part: i64 = 0; bytes > 0; part++, bytes -= VALUE_BYTES) {
     const size = <i32>min(bytes, VALUE_BYTES);
-    for (let at = start, end = start + size; at < end; at += 8) {
+    for (let at = start, end = unchecked(start + size); at < end; unchecked(at += 8)) {
       state = unchecked(state * STEP + 1);
       store<u64>(at, state ^ (state >> 32));
     }
