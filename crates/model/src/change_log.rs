@@ -32,10 +32,26 @@ crate::first_variant!(Block);
 
 /// Partitions that were removed together. Partition 0 keeps copies of their logs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Bounds", into = "Bounds")]
 pub struct Retirement {
     /// From the end of the retirement before, up to where these ran nothing any more. Their logs may begin earlier.
     pub epochs: Range<Epoch>,
     pub partitions: Range<u16>,
+}
+
+/// The test of formats knows a type only by its name, so the messages can have only one kind of `Range`.
+type Bounds = (Epoch, Epoch, u16, u16);
+
+impl From<Retirement> for Bounds {
+    fn from(Retirement { epochs, partitions }: Retirement) -> Bounds {
+        (epochs.start, epochs.end, partitions.start, partitions.end)
+    }
+}
+
+impl From<Bounds> for Retirement {
+    fn from((from, to, first, end): Bounds) -> Retirement {
+        Retirement { epochs: from..to, partitions: first..end }
+    }
 }
 
 /// What a change log may keep.
