@@ -50,3 +50,41 @@ Bursts of `saved_only` calls showed no gain on `677da5fd`: 79 best prizes in 600
 **Tests.** `free_rolls.py` with its cases, the scripts named above, `rehearsed_call_keeps_its_declaration.py`, and `crates/model/tests/rolls.rs`.
 
 **Cost.** Nothing for a caller that declares every prize. One that does not, with or without `discover`, gets two runs for each call that rolls. A rehearsed call whose keys change between its runs takes a third, and one that discovers its keys gets only one query. It has the limit of V9 on the keys that it touches under its prefixes. A declaration no longer confines what a call touches after a roll.
+
+## Fourth try, in format 19
+
+The tries above began to rehearse only after the evidence, and gave every call two runs, whatever it needed. Now:
+
+- **Any run that rolls is a rehearsal, unless its copy says that it may take effect.** That needs no evidence, so a burst has none to outrun. Only a copy that may have been answered *saved* is exempt.
+- **The gateway remembers the most runs that a token's call of the procedure has needed,** up to six, and rehearses every call that often and once more. Without the extra one, each further step of a chain would give one more burst.
+- **For two seconds after that number has risen, every call is rehearsed seven times.** The first build lacked this, and 14 winners and no loser were paid for in a burst whose losers followed five keys. The winners' results came first in each round, so they outran what the gateway learnt.
+- Only runs that found keys count. Those that were stale because rows had changed do not, since more rehearsals would make more of them. The extra rehearsal covers one raise of the allowance, which is eightfold.
+
+**Built and dropped:** remembering the raises of a call that did not commit. With losers of 1,000,000 fuel, a second burst still paid for 13 winners and no loser. Counting every raise would make each heavy procedure pay for its first calls for good.
+
+RESULTS
+
+`stories/rolls.rs` does not guess the delay. It sends 60 calls to a new cluster, and takes their ids after 0, 4, 8 ms and so on, for losers that follow 1, 2 and 5 keys, or need 100,000 fuel.
+
+**Cost.** A call that rolls and declares all its keys takes two runs, where it took one, and the second is in no convoy. One that finds a key takes three, where it took two. A call that never rolls takes the same path as before.
+
+### No design closes it and keeps the modules
+
+Assume that a call is atomic, holds no lock between runs, and may do anything after a roll. Take a procedure that always wins. Some call of it commits within a time *t*. Now change what it does on the other rolls,
+so that it follows a chain of rows that takes longer than *t* to find. The winning call runs the same instructions on the same rows as before, so it still commits within *t*. A caller that empties its wallet at *t* pays for no loser.
+Memory of earlier calls only moves *t*, and the caller can lengthen a loser at will by keeping one of its keys locked. So one of the three assumptions must go.
+
+| Design | What it gives up | Why not |
+|---|---|---|
+| After a roll, allow only the keys already touched, and a fixed fuel | freedom after a roll | It closes V27, and deletes rehearsals. But every module that grants its prize at once, or rolls at its top, would abort from the moment of an upgrade that cannot be undone. The guide has always said that those work, and most are called only by trusted servers. It is not even enough as it stands: the guide's own `buy_box` writes a key that it has only read, so every key that was read would have to be locked for writing |
+| The same, only for modules built from now on | the same | Two mechanisms, and the modules that are exposed today stay so |
+| Keep the payment of a call that is cut off | atomicity | Others would see a payment without its prize |
+| Keep the wallet locked until the last run | no locks between runs | One dead gateway or partition would hold it, and every transaction would have to check for such locks |
+| Pass a roll that was cut off to the token's next call | that a caller cannot know a roll | The caller spends its known losers on the cheapest box |
+| Run each call with 32 seeds, find the keys of all, and choose one in the last run | nothing, but it only bounds the gain | A thousand tries still avoid the worst fifth of the prizes, and fuel and keys are 32 times as many |
+| Exempt a run that touches nothing new after its roll | nothing | It would keep `buy_box` at one run. But a jackpot that goes into the wallet is such a run, and its losers are not |
+
+These were argued, and not built. Working modules matter more than a cheat that needs a hostile token and a module that ignores the guide, so the guarantees state the limit.
+
+**What remains.** Losers that are slower within as many runs, or that follow more than seven keys in a row. Losers that need over eight times the winner's allowance (`known_issue_v27_...`).
+And the `saved_only` calls that are in the log before a sequencer has seen the first of them abort.

@@ -51,10 +51,16 @@ pub enum Discovery {
     Guessed(Vec<Blob>),
     /// Some may be guesses, and a stale run gives its trace.
     Traced(Box<Tracing>),
-    /// Another, but a run that [rolls](crate::env) has no effect, and gives its trace if it has one.
+    /// Another that is traced. A run that [rolls](crate::env) gives its trace even if it lacks no key.
     Rehearsed(Box<Discovery>),
-    /// One of the first three, and it rolls as a run with this horizon of receipts did.
-    RollsAsAt(LogTime, Box<Discovery>),
+    /// One of the first three, for a call of which an earlier run has rolled.
+    Rolled {
+        /// The horizon of receipts that the first such run had, if the rolls depend on it.
+        horizon: Option<LogTime>,
+        /// Whether the call has been rehearsed often enough.
+        may_take_effect: bool,
+        keys: Box<Discovery>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,9 +156,7 @@ impl Discovery {
     #[inline]
     pub fn of_keys(&self) -> &Discovery {
         match self {
-            Discovery::Rehearsed(discovery) | Discovery::RollsAsAt(_, discovery) => {
-                discovery.of_keys()
-            }
+            Discovery::Rehearsed(keys) | Discovery::Rolled { keys, .. } => keys.of_keys(),
             _ => self,
         }
     }
@@ -161,7 +165,7 @@ impl Discovery {
     pub(crate) fn horizon_of_rolls(&self) -> Option<LogTime> {
         match self {
             Discovery::Rehearsed(discovery) => discovery.horizon_of_rolls(),
-            Discovery::RollsAsAt(horizon, _) => Some(*horizon),
+            Discovery::Rolled { horizon, .. } => *horizon,
             _ => None,
         }
     }
@@ -232,9 +236,7 @@ impl Discovery {
     pub fn bytes(&self) -> usize {
         match self {
             Discovery::Declared => 0,
-            Discovery::Rehearsed(discovery) | Discovery::RollsAsAt(_, discovery) => {
-                discovery.bytes()
-            }
+            Discovery::Rehearsed(keys) | Discovery::Rolled { keys, .. } => keys.bytes(),
             Discovery::Guessed(prefixes) => bytes_of(prefixes),
             Discovery::Traced(tracing) => {
                 let accesses = tracing.declared.iter().chain(tracing.permitted.iter().flatten());

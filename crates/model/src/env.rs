@@ -9,9 +9,9 @@
 //!
 //! An abort undoes a payment, so a caller must not be able to make the rolls that it dislikes abort, by leaving
 //! their keys out. A key that a call wants after a roll is therefore found, as if the call discovered its keys. That takes
-//! another run, which a caller could still prevent. So once a gateway has seen this, it has that caller's further calls
-//! [rehearsed](crate::discovery::Discovery::Rehearsed): each takes another run, whatever it rolls. That run declares only
-//! what the rehearsal touched, so no padding makes it longer for some rolls than for others.
+//! another run, which a caller could still prevent. So a run that rolls is only a *rehearsal*, without effect, until its
+//! gateway [says otherwise](crate::discovery::Discovery::Rolled), and the gateway gives all rolls the same number of runs.
+//! Only a copy that may have been answered as saved takes effect at once.
 //!
 //! Invariant: no two runs that take effect have the same seed. A chosen id can run again once its receipt
 //! has been dropped, and its caller would know the roll. So the horizon of receipts is hashed too: that of the

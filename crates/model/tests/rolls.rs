@@ -58,16 +58,22 @@ fn an_undeclared_key_is_found_only_after_a_roll_in_a_copy_that_cannot_have_been_
 }
 
 #[test]
-fn a_rehearsal_has_no_effect_and_the_next_run_rolls_the_same_though_receipts_have_expired() {
+fn a_run_that_rolls_takes_effect_only_when_told_and_rolls_the_same_though_receipts_have_expired() {
     let run =
         |discovery, horizon_ms| run(&["coins", "prize"], discovery, Allowance::MIN, horizon_ms);
-    let horizon = LogTime { millis: 7 };
-    assert_eq!(
-        run(Discovery::Rehearsed(Box::default()), 7),
-        ExecResult::Rolled { horizon: Some(horizon), why: None }
-    );
-    assert_eq!(run(Discovery::RollsAsAt(horizon, Box::default()), 9), run(Discovery::Declared, 7));
-    assert_ne!(run(Discovery::Declared, 9), run(Discovery::Declared, 7));
+    let horizon = Some(LogTime { millis: 7 });
+    let rolled = |horizon, may_take_effect| Discovery::Rolled {
+        horizon,
+        may_take_effect,
+        keys: Box::default(),
+    };
+    let rehearsal = ExecResult::Rolled { horizon, why: None };
+    assert_eq!(run(Discovery::Declared, 7), rehearsal);
+    assert_eq!(run(rolled(horizon, false), 9), rehearsal);
+    let outcome = run(rolled(None, true), 7);
+    assert!(matches!(outcome, ExecResult::Decided(_, Ok(_))));
+    assert_eq!(run(rolled(horizon, true), 9), outcome);
+    assert_ne!(run(rolled(None, true), 9), outcome);
 }
 
 #[test]

@@ -125,9 +125,13 @@ impl Audit {
                 let sent = &*sent;
                 let declared = ReadWriteSet { allowance, tenant, ..sent.read_write_set.clone() };
                 let is_recall = run.txn.op == Op::Recall && !run.took_effect;
+                // A key that a call wants after a roll is found for it.
+                let follows_rolls = run.txn.discovery != *run.txn.discovery.of_keys()
+                    && declared.request == run.txn.read_write_set.request;
                 is_recall
                     || sent.op == run.txn.op
                         && (sent.op.discovers()
+                            || follows_rolls
                             || sent.discovery != Discovery::Declared
                                 && permitted(sent) == permitted(&run.txn)
                             || declared == run.txn.read_write_set)

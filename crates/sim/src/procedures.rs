@@ -69,6 +69,7 @@ impl Runtime for Procedures {
             (b"probe", [prefix, count]) => probe(rows, prefix, number(count))?,
             (b"fill", [prefix, count, bytes]) => fill(rows, prefix, number(count), number(bytes))?,
             (b"gamble", [wallet, prizes, tags]) => gamble(rows, wallet, prizes, number(tags))?,
+            (b"draw", [wallet, steps, fuel]) => draw(rows, wallet, number(steps), number(fuel))?,
             (b"take", [prefix, after, limit, reverse]) => {
                 let (after, limit) =
                     (Some(&after[..]).filter(|it| !it.is_empty()), number(limit) as usize);
@@ -224,6 +225,16 @@ fn gamble(rows: &mut Workspace, clock: &[u8], prizes: &[u8], tags: u64) -> Resul
         true => Ok(prize),
         false => Err(Halt::abort(AbortCode::Rejected, TIME_WENT_BACK)),
     }
+}
+
+/// Pays a coin, and wins one time in four. Only a loser walks the trail and spends the fuel.
+fn draw(rows: &mut Workspace, wallet: &[u8], steps: u64, fuel: u64) -> Result<u64, Halt> {
+    rows.add(wallet, -1)?;
+    if rows.surroundings.roll().is_multiple_of(4) {
+        return Ok(1);
+    }
+    walk(rows, 1, steps)?;
+    spin(rows, wallet, fuel).map(|_| 0)
 }
 
 /// Deletes the first row of a page, changes the last, and reads the page again.

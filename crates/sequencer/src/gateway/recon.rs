@@ -40,6 +40,7 @@ use super::{
     Submission,
     exec_results::LEVELS_PER_RAISE,
     health::Health,
+    rehearsals::{Rehearsals, RolledRuns},
     search::{Search, fits},
 };
 use crate::context::Context;
@@ -69,12 +70,12 @@ pub struct Recon {
     pub is_optimistic: bool,
     /// Whether the submission has come to declare more than its caller did.
     pub has_found_keys: bool,
-    /// Whether its runs are [rehearsals](super::rehearsals), since none has rolled yet.
+    /// Whether it is [traced for its rolls](super::rehearsals), and no run that rolled has given its trace yet.
     pub rehearses: bool,
-    pub has_rolled: bool,
+    pub rolled_runs: RolledRuns,
     /// Whether its search is that of a rehearsal which has yet to run, and so takes what a query finds.
     takes_guesses: bool,
-    /// See [`Discovery::RollsAsAt`].
+    /// See [`Discovery::Rolled`].
     pub horizon_of_rolls: Option<LogTime>,
     /// The hop that is under way.
     pub hop: Option<Hop>,
@@ -106,7 +107,7 @@ impl Recon {
         Some(Box::new(Recon { declared, search, ..Recon::default() }))
     }
 
-    /// Makes its runs rehearsals, from the first on.
+    /// Has its runs traced, from the first on.
     pub fn rehearse(&mut self, submission: &Submission) {
         self.search = Some(Search::rehearsal(&submission.txn()));
         (self.rehearses, self.takes_guesses) = (true, true);
@@ -177,10 +178,12 @@ impl Recon {
 
     /// Notes a stale run, and returns whether to try again.
     pub fn went_stale(&mut self, wanted: Wanted, health: &Health, context: &Context) -> bool {
+        let gets_further = wanted.is_too_large || Some(wanted.depth) > self.depth;
+        self.rolled_runs.for_keys += u32::from(gets_further && self.rolled_runs.all > 0);
         // Each run that is too large halves the guesses, so there are few of those in a row.
         if !wanted.is_too_large {
             self.is_optimistic &= self.depth.is_none();
-            self.stale_runs += u32::from(Some(wanted.depth) <= self.depth);
+            self.stale_runs += u32::from(!gets_further);
             self.depth = self.depth.max(Some(wanted.depth));
         }
         self.has_found_keys |= std::mem::take(&mut self.takes_guesses);
@@ -225,7 +228,12 @@ impl Recon {
     }
 
     /// Ends any query, and gives the caller's submission with all that has been found since.
-    pub fn resubmit(&mut self, old: &Submission, context: &Context) -> Submission {
+    pub fn resubmit(
+        &mut self,
+        old: &Submission,
+        rehearsals: &Rehearsals,
+        context: &Context,
+    ) -> Submission {
         (self.hop, self.ran_out) = (None, None);
         let (mut txn, mut accesses) = (old.txn(), std::mem::take(&mut self.found));
         if let Some(search) = self.search.as_mut().filter(|_| self.takes_guesses) {
@@ -249,7 +257,7 @@ impl Recon {
                 self.declared.take().expect("only guesses make a run stale for its size");
             let permitted = (!old.discovers).then(|| declared.clone());
             let mut tracing = Tracing { declared, permitted, prefixes, too_large: None };
-            if self.has_rolled {
+            if self.rolled_runs.all > 0 {
                 // Or a caller could leave no room for the keys of the rolls that it dislikes.
                 tracing.take_declared_for_guesses();
             }
@@ -258,8 +266,12 @@ impl Recon {
         if let Some(search) = &self.search {
             search.declare(&mut txn);
         }
-        if let Some(horizon) = self.horizon_of_rolls {
-            txn.discovery = Discovery::RollsAsAt(horizon, Box::new(txn.discovery));
+        if self.rolled_runs.all > 0 {
+            txn.discovery = Discovery::Rolled {
+                horizon: self.horizon_of_rolls,
+                may_take_effect: rehearsals.suffice(old, self.rolled_runs, context.now),
+                keys: Box::new(txn.discovery),
+            };
         }
         if self.rehearses {
             txn.discovery = Discovery::Rehearsed(Box::new(txn.discovery));

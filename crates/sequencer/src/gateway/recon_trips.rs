@@ -118,16 +118,18 @@ impl Gateway {
 
     /// Goes on after the latest copy was stale, or a rehearsal.
     pub(super) fn run_again(&mut self, slot: usize, wanted: Option<Wanted>, context: &mut Context) {
-        context.counters.count(Event::StaleRun);
-        let request = &mut self.requests[slot];
+        context.counters.add(Event::StaleRun, usize::from(wanted.is_some()));
+        let (request, is_complete) = (&mut self.requests[slot], wanted.is_none());
         request.forget_copy(context.now);
         let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
-        if wanted.is_some_and(|it| !recon.went_stale(it, &self.admission.health, context))
-            && request.live_copies == 0
-        {
+        let may_go_on =
+            wanted.is_none_or(|it| recon.went_stale(it, &self.admission.health, context));
+        self.rehearsals.note_needed(&request.submission, recon.rolled_runs.for_keys, context);
+        if !may_go_on && request.live_copies == 0 {
             return self.finish(slot, Answer::Refused(Refusal::Stale), context);
         }
-        let has_had_query = recon.has_had_query;
+        // A query rolls otherwise, and would find nothing for a run that lacked no key.
+        let has_had_query = recon.has_had_query || is_complete;
         if self.declare_found(slot, context) && (has_had_query || !self.start_recon(slot, context))
         {
             self.offer(slot, context);
@@ -144,8 +146,10 @@ impl Gateway {
     pub(super) fn declare_found(&mut self, slot: usize, context: &mut Context) -> bool {
         let request = &mut self.requests[slot];
         let recon = request.recon.as_mut().expect("it was in reconnaissance");
-        let (submission, may_run) =
-            (recon.resubmit(&request.submission, context), request.live_copies > 0);
+        let (submission, may_run) = (
+            recon.resubmit(&request.submission, &self.rehearsals, context),
+            request.live_copies > 0,
+        );
         if let Some(charge) = request.charge {
             let submissions = (&request.submission, &submission);
             self.admission.charge_for_growth(submissions, charge.flow, context);

@@ -33,6 +33,7 @@ mod replacing;
 mod restarts;
 mod retention;
 mod revoked;
+mod rolls;
 mod seeds;
 mod skew;
 mod spread;
