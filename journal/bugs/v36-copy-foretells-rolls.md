@@ -1,6 +1,6 @@
 # V36. A drill's copy of the folders foretells the original's rolls
 
-**Open.** Found by a model, which followed a suspicion that a restored backup does so.
+**Fixed in format 19.** Found by a model, which followed a suspicion that a restored backup does so.
 
 **How it shows.** A caller sends 400 calls with chosen ids to a copy, and repeats on the original those that won a one-in-eight prize.
 
@@ -13,7 +13,7 @@ So the suspicion is wrong: a restore draws a new secret, and a backup holds only
 
 **Cause.** A roll depends only on the secret and the request, and a copy has the same secret.
 
-**Designs, none built**
+**Designs that were argued first**
 
 | Design | What stands in its way |
 |---|---|
@@ -21,4 +21,16 @@ So the suspicion is wrong: a restore draws a new secret, and a backup holds only
 | A salt in the configuration, drawn anew after a move | It is the likeliest fix. It needs a new field in a stored format, and a call that spans the change must carry its old salt. A copy with an unchanged cluster file would not notice |
 | A salt in each epoch | A request that is sent again through another sequencer would roll anew, and it is promised not to |
 
-**Test.** `copy_foretells_rolls.py` shows it, and its case `restored` is clear.
+**Fix.** Each epoch has a *salt*, which it takes from the epoch before. A leader whose folder has moved more often than the salt has seen draws a new one, and it is hashed into every seed. A cluster that has never moved has none, and rolls as before.
+
+- **It is in the epoch, and not in the configuration.** Changes to the configuration wait for each other and for a pause to end, so a copy could have run its first epochs with the old salt. And a replica would have had to know which version each waiting task belongs to.
+  In the epoch it travels as the time does, for two bytes in a record and one in a slice. Replays have it, an era hands it on, and `explain` uses the recorded seed.
+- **It is random, and not the count of moves.** Two copies, or a copy and an original that moves later, have the same count.
+- No call has to carry its salt. A move stops every gateway, and a run without effect shows nothing of its roll.
+
+RESULTS
+
+**A copy whose cluster file is unchanged still foretells.** UNCHANGED It has the same disks and inputs as a restart, so it can roll differently only if every restart does too.
+That would be possible, but a request that is sent again after a restart is promised the same rolls. The guarantees already assume that no caller reaches such a copy.
+
+**Tests.** `copy_foretells_rolls.py` with its cases, and `a_cluster_rolls_anew_after_a_move_and_not_after_a_restart`.

@@ -16,6 +16,11 @@
 //! Invariant: no two runs that take effect have the same seed. A chosen id can run again once its receipt
 //! has been dropped, and its caller would know the roll. So the horizon of receipts is hashed too: that of the
 //! first run that rolled, which the later copies carry.
+//!
+//! A copy of the folders has the same secret, so a caller could try its requests there first. A cluster that
+//! finds itself at new addresses therefore draws a [`Salt`], which is hashed as well.
+
+use serde::{Deserialize, Serialize};
 
 use crate::{AbortCode, Digest, Halt, HashKey, LogTime, Position, Tenant, txn::Request};
 
@@ -36,9 +41,27 @@ pub enum Seed {
         key: HashKey,
         /// That of the [epoch](crate::log::EpochRecord::receipts_since).
         receipts_since: LogTime,
+        /// The epoch's [`Salt::lot`].
+        salt: u32,
     },
     /// What [`Env::seed_of`] gave for an earlier run, or any value for a run that does not count.
     Known(Digest),
+}
+
+/// What makes the rolls of a cluster's copies differ from its own, and from each other's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salt {
+    /// The [relocations](crate::Settings::relocations) that there had been when it was drawn.
+    relocations: u32,
+    /// Random, or 0 before the first.
+    pub lot: u32,
+}
+
+impl Salt {
+    /// That of the next epoch, whose leader knows of so many relocations.
+    pub fn after(self, relocations: u32, draw: impl FnOnce() -> u32) -> Salt {
+        if relocations > self.relocations { Salt { relocations, lot: draw() } } else { self }
+    }
 }
 
 /// A running transaction's clock and random numbers.
@@ -85,19 +108,22 @@ impl Env {
     /// The seed of the transaction with this request. It tells nothing of any other's.
     pub fn seed_of(&self, request: Option<Request>) -> Digest {
         let Position { epoch, index } = self.position;
-        match (self.seed, request) {
-            (Seed::Known(seed), _) => seed,
-            (Seed::Secret { key, receipts_since }, Some(request)) => {
+        let (key, receipts_since, salt) = match self.seed {
+            Seed::Known(seed) => return seed,
+            Seed::Secret { key, receipts_since, salt } => (key, receipts_since, salt),
+        };
+        let seed = match request {
+            Some(request) => {
                 let horizon_ms = if request.kind.is_chosen() { receipts_since.millis } else { 0 };
                 key.seed(
                     &request.id.0,
                     [request.fingerprint, horizon_ms.to_le_bytes()].as_flattened(),
                 )
             }
-            (Seed::Secret { key, .. }, None) => {
-                key.seed(&epoch.0.to_le_bytes(), &index.to_le_bytes())
-            }
-        }
+            None => key.seed(&epoch.0.to_le_bytes(), &index.to_le_bytes()),
+        };
+        // A cluster that has never moved rolls as it did before there were salts.
+        if salt == 0 { seed } else { key.seed(&seed.0, &salt.to_le_bytes()) }
     }
 }
 

@@ -52,6 +52,7 @@ pub struct Era {
     pub time: LogTime,
     pub wall_ms: u64,
     pub receipts_since: LogTime,
+    pub salt: crate::Salt,
     /// That of the closing epoch.
     pub branch: Branch,
     pub closed: Arc<Config>,
@@ -64,9 +65,18 @@ impl Era {
     pub fn after(record: &EpochRecord) -> Option<Era> {
         let closed = &record.config_change.as_ref()?.config;
         let lanes = closed.lane_change.filter(|it| it.stage == LaneStage::Closed)?.lanes;
-        let EpochRecord { epoch: after, time, wall_ms, receipts_since, .. } = *record;
+        let EpochRecord { epoch: after, time, wall_ms, receipts_since, salt, .. } = *record;
         let branch = record.branch_at(after).unwrap_or_default();
-        Some(Era { after, time, wall_ms, receipts_since, branch, closed: closed.clone(), lanes })
+        Some(Era {
+            after,
+            time,
+            wall_ms,
+            receipts_since,
+            salt,
+            branch,
+            closed: closed.clone(),
+            lanes,
+        })
     }
 
     pub fn number(&self) -> u32 {
@@ -182,12 +192,13 @@ fn only_the_last_pause_has_a_bridge_whatever_its_closing_version_adds() {
     let dropped = Config { lane_change, ..running.next() };
     let paused = dropped.next().next();
     let closed = Config { receipt_retention_s: Some(60), ..paused.closed() };
-    let (after, time, wall_ms, receipts_since, branch) = Default::default();
+    let (after, time, wall_ms, receipts_since, salt, branch) = Default::default();
     let era = Era {
         after,
         time,
         wall_ms,
         receipts_since,
+        salt,
         branch,
         closed: closed.clone().into(),
         lanes: 2,

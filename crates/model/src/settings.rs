@@ -50,6 +50,8 @@ pub struct Settings {
     pub hash_key: HashKey,
     /// The same on all nodes. Set it with [`Settings::founded_on`].
     pub genesis: Genesis,
+    /// How often the whole cluster, or this copy of it, has started at new addresses.
+    pub relocations: u32,
 }
 
 impl Default for Settings {
@@ -73,6 +75,7 @@ impl Default for Settings {
             pack_bytes: 512,
             memory: Memory::of(Memory::REPLICA_DEFAULT_BYTES),
             hash_key: HashKey::default(),
+            relocations: 0,
             genesis: Genesis::default(),
         }
     }

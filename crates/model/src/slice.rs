@@ -39,6 +39,8 @@ pub struct Slice {
     pub time: LogTime,
     /// The epoch's [horizon](crate::log::EpochRecord::receipts_since). A slice may have no other news.
     pub receipts_since: LogTime,
+    /// The epoch's [lot](crate::Salt::lot).
+    pub salt: u32,
     pub wall_ms: u64,
     pub clocks_disagree: bool,
     /// The configuration that begins with this epoch, if one does. Every partition then has a slice.

@@ -215,7 +215,8 @@ fn a_caller_who_may_not_read_gets_any_number_of_pages_under_its_prefix() {
 fn each_tokens_timers_get_a_tenant_of_their_own_unless_their_keys_were_declared() {
     let timer = Timer::new(b"shop", b"close", b"lot").unwrap();
     let tenant_of = |token, mut rows: Workspace| {
-        let seed = Seed::Secret { key: Default::default(), receipts_since: Default::default() };
+        let seed =
+            Seed::Secret { key: Default::default(), salt: 0, receipts_since: Default::default() };
         rows.surroundings = Surroundings::new(Env { seed, ..Env::default() }, None).of(token);
         timer.set(5, &mut rows).unwrap();
         rows.changes().find_map(|(key, _)| Entry::of_key(key)).unwrap().tenant

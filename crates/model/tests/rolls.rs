@@ -34,8 +34,11 @@ fn run(keys: &[&str], discovery: Discovery, allowance: Allowance, horizon_ms: u6
     let mut txn = Draft { id: Some("id".into()), accesses, op }.seal(0).unwrap();
     (txn.discovery, txn.read_write_set.allowance) = (discovery, allowance);
     txn.read_write_set.accesses.iter().for_each(|access| _ = workspace.declare_key(access, None));
-    let seed =
-        Seed::Secret { key: Default::default(), receipts_since: LogTime { millis: horizon_ms } };
+    let seed = Seed::Secret {
+        key: Default::default(),
+        salt: 0,
+        receipts_since: LogTime { millis: horizon_ms },
+    };
     let env = Env { seed, ..Env::at(Position { index: 1, ..Position::default() }) };
     let (result, record) = evaluate(&txn, env, false, None, &mut workspace, &catalog, &mut Loot);
     assert_eq!(workspace.changes().count() > 0, matches!(result, ExecResult::Decided(_, Ok(_))));

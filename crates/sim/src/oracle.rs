@@ -247,6 +247,7 @@ impl Oracle {
                     let seed = Seed::Secret {
                         key: self.settings.hash_key,
                         receipts_since: record.receipts_since,
+                        salt: record.salt.lot,
                     };
                     let EpochRecord { wall_ms, clocks_disagree, .. } = *record;
                     let env = Env { position, wall_ms, clocks_disagree, seed };

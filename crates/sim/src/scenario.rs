@@ -333,6 +333,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
     let small_log = !bulky && dice.percent(20);
     let log_bytes = if small_log { dice.spread(32 << 10, 512 << 10) as usize } else { 1 << 30 };
     Settings {
+        relocations: 0,
         hash_key: HashKey::derive(b"not the default"),
         genesis: Default::default(),
         epoch_interval,

@@ -1,7 +1,7 @@
 """A caller tries its calls on a drill's copy of the cluster, and sends the original those that win.
 
 The copy is made from the folders, and runs on other ports. With CASE=restored it is restored from a
-backup, which is also the control.
+backup, which is also the control. With CASE=moved the original moves to other ports too.
 """
 
 import os
@@ -11,6 +11,7 @@ from common import CONTROL, PORT
 from local import DIR, main, run, send, stop, up
 
 IS_RESTORED = CONTROL or os.environ.get("CASE") == "restored"
+HOME = PORT + 50 if os.environ.get("CASE") == "moved" else PORT
 
 
 def part(kind, *items):
@@ -50,10 +51,10 @@ def story():
     else:
         stop(original)
         shutil.copytree(f"{DIR}/original", f"{DIR}/copy")
-        up("original")
+        up("original", port=HOME)
     up("copy", port=PORT + 100)
     chosen = [it for it in range(400) if wins(it, PORT + 100)]
-    won = sum(wins(it, PORT) for it in chosen)
+    won = sum(wins(it, HOME) for it in chosen)
     text = f"{won} of the {len(chosen)} calls that won on the copy won the one-in-eight prize"
     print(text)
     assert len(chosen) >= 20

@@ -40,6 +40,7 @@ pub struct Moment {
     epoch: Epoch,
     time: LogTime,
     receipts_since: LogTime,
+    salt: u32,
     wall_ms: u64,
     clocks_disagree: bool,
 }
@@ -54,8 +55,8 @@ pub struct Locals {
 
 impl Moment {
     pub fn of(slice: &Slice) -> Moment {
-        let Slice { epoch, time, receipts_since, wall_ms, clocks_disagree, .. } = *slice;
-        Moment { epoch, time, receipts_since, wall_ms, clocks_disagree }
+        let Slice { epoch, time, receipts_since, salt, wall_ms, clocks_disagree, .. } = *slice;
+        Moment { epoch, time, receipts_since, salt, wall_ms, clocks_disagree }
     }
 
     /// The last of these spares as a task of this slice, or else a new one.
@@ -69,11 +70,13 @@ impl Moment {
             burst.fetch();
         }
         let Some(mut task) = spares.pop() else { return Box::new(self.task(new())) };
-        let Task { epoch, time, receipts_since, wall_ms, clocks_disagree, duty: _ } = &mut *task;
+        let Task { epoch, time, receipts_since, salt, wall_ms, clocks_disagree, duty: _ } =
+            &mut *task;
         Moment {
             epoch: *epoch,
             time: *time,
             receipts_since: *receipts_since,
+            salt: *salt,
             wall_ms: *wall_ms,
             clocks_disagree: *clocks_disagree,
         } = self;
@@ -82,8 +85,8 @@ impl Moment {
 
     #[cold]
     fn task(self, duty: Duty) -> Task {
-        let Moment { epoch, time, receipts_since, wall_ms, clocks_disagree } = self;
-        Task { epoch, time, receipts_since, wall_ms, clocks_disagree, duty }
+        let Moment { epoch, time, receipts_since, salt, wall_ms, clocks_disagree } = self;
+        Task { epoch, time, receipts_since, salt, wall_ms, clocks_disagree, duty }
     }
 }
 

@@ -230,6 +230,7 @@ impl Scheduler {
             wall_ms: 0,
             clocks_disagree: false,
             receipts_since: Default::default(),
+            salt: 0,
             duty: Duty::Deposit(sum),
         };
         self.enqueue(Box::new(task), Sent::Nothing, now, false, counters)

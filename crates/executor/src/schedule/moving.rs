@@ -154,10 +154,17 @@ impl Scheduler {
         tasks: Vec<MoveTask>,
         turn: &mut Turn,
     ) {
-        let Slice { epoch, time, receipts_since, wall_ms, clocks_disagree, .. } = *slice;
+        let Slice { epoch, time, receipts_since, salt, wall_ms, clocks_disagree, .. } = *slice;
         for duty in tasks.into_iter().map(Duty::Move) {
-            let task =
-                Box::new(Task { epoch, time, receipts_since, wall_ms, clocks_disagree, duty });
+            let task = Box::new(Task {
+                epoch,
+                time,
+                receipts_since,
+                salt,
+                wall_ms,
+                clocks_disagree,
+                duty,
+            });
             self.enqueue(task, Sent::Nothing, turn.now, turn.replaying, turn.counters);
         }
     }

@@ -90,6 +90,7 @@ impl From<Era> for present::era::Era {
             time: old.time,
             wall_ms: old.wall_ms,
             receipts_since: old.receipts_since,
+            salt: Default::default(),
             branch: old.branch,
             closed: old.closed.into_present(),
             lanes: old.lanes,

@@ -31,7 +31,11 @@ fn env(secret: &[u8], epoch: u64) -> Env {
         position,
         wall_ms: 1_800_000_000_000 + epoch,
         clocks_disagree: false,
-        seed: Seed::Secret { key: HashKey::derive(secret), receipts_since: LogTime::default() },
+        seed: Seed::Secret {
+            key: HashKey::derive(secret),
+            salt: 0,
+            receipts_since: LogTime::default(),
+        },
     }
 }
 
@@ -71,7 +75,8 @@ fn a_roll_depends_on_the_secret_and_the_request_and_not_on_where_that_runs() {
 fn a_winning_id_rolls_anew_once_its_receipt_may_have_been_dropped() {
     let (world, asked) = (&mut printing("(call $random)"), request("lucky", "x"));
     let [first, later] = [0, 1000].map(|millis| {
-        let seed = Seed::Secret { key: HashKey::derive(b""), receipts_since: LogTime { millis } };
+        let seed =
+            Seed::Secret { key: HashKey::derive(b""), salt: 0, receipts_since: LogTime { millis } };
         run(world, Env { seed, ..Env::default() }, asked)
     });
     assert_ne!(first, later);

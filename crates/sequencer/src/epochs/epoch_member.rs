@@ -370,6 +370,7 @@ impl EpochMember {
             epoch: last.epoch.next(),
             time,
             receipts_since: horizon.max(last.receipts_since),
+            salt: last.salt.after(context.settings.relocations, || context.random.u32(1..)),
             wall_ms,
             clocks_disagree: !clocks.agree_with(wall_ms),
             config_version: last.config_version + u32::from(self.config_change.is_some()),

@@ -1,4 +1,4 @@
-//! A caller cuts its own calls off at a moment of its choosing, and hopes to pay only for the rolls that win.
+//! A caller hopes to pay only for the rolls that win: by cutting its own calls off, or by trying them on a copy.
 
 use lockstep_model::{
     LaneId, NodeId, Output, Topology, Zone,
@@ -7,6 +7,7 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Kind, MS, SECOND, Scenario, World};
 
+const TOPOLOGY: Topology = Topology { lanes: 1, partitions: 2 };
 const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
 const WALLET: &str = "{eve}/coins";
 const CALLS: u64 = 60;
@@ -20,7 +21,12 @@ struct Loser {
 
 /// The background load has deployed the module, and no call has rolled.
 fn running() -> World {
-    let mut scenario = Scenario::calm(1, Topology { lanes: 1, partitions: 2 });
+    running_after(0)
+}
+
+fn running_after(relocations: u32) -> World {
+    let mut scenario = Scenario::calm(1, TOPOLOGY);
+    scenario.settings.relocations = relocations;
     scenario.kinds = enum_map::EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
     let mut world = World::new(scenario);
     world.demand_serving();
@@ -87,4 +93,31 @@ fn a_sequencers_first_burst_gains_nothing_from_losers_that_need_a_larger_allowan
 #[should_panic(expected = "won and 0 lost")]
 fn known_issue_v27_a_burst_gains_from_losers_that_need_far_more_fuel() {
     assert_no_delay_gains(Loser { steps: 0, fuel: 1_000_000 });
+}
+
+/// Whether each of the same calls wins, in a cluster that has moved so often.
+fn wins(relocations: u32, restarts: bool) -> Vec<bool> {
+    let mut world = running_after(relocations);
+    if restarts {
+        TOPOLOGY.nodes().for_each(|node| world.crash(node, SECOND));
+        world.run_for(2 * SECOND);
+        world.demand_serving();
+    }
+    let call = |number| draw(format!("{{eve}}{number}"), WALLET, Loser { steps: 2, fuel: 0 });
+    let sent = Vec::from_iter((0..CALLS).map(|it| send(&mut world, call(it))));
+    world.demand("all are answered", |world| sent.iter().all(|&it| world.answer(it).is_some()));
+    let has_won = |&sent: &SubmissionId| match world.answer(sent) {
+        Some(Answer::Decided(_, Ok(Output::Value(result)))) => result.ends_with(b":1"),
+        other => panic!("{other:?}"),
+    };
+    let wins = sent.iter().map(has_won).collect();
+    world.settle();
+    wins
+}
+
+#[test]
+fn a_cluster_rolls_anew_after_a_move_and_not_after_a_restart() {
+    let [original, copy] = [0, 1].map(|relocations| wins(relocations, false));
+    assert_ne!(original, copy);
+    assert_eq!([wins(0, true), wins(1, true)], [original, copy]);
 }
