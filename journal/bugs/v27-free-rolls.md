@@ -62,11 +62,14 @@ The tries above began to rehearse only after the evidence, and gave every call t
 
 **Built and dropped:** remembering the raises of a call that did not commit. With losers of 1,000,000 fuel, a second burst still paid for 13 winners and no loser. Counting every raise would make each heavy procedure pay for its first calls for good.
 
-RESULTS
+| Best prizes among the boxes paid for, where one in eight is fair | `fcd08019` | Now |
+|---|---|---|
+| `free_rolls.py`, `CASE=burst` | 37 of 37 | 0 of 0, and 5 of 31 |
+| `raced_call_chooses_rolls.py`, `CASE=chained` | 43 of 130 | 5 of 54 |
 
 `stories/rolls.rs` does not guess the delay. It sends 60 calls to a new cluster, and takes their ids after 0, 4, 8 ms and so on, for losers that follow 1, 2 and 5 keys, or need 100,000 fuel.
 
-**Cost.** A call that rolls and declares all its keys takes two runs, where it took one, and the second is in no convoy. One that finds a key takes three, where it took two. A call that never rolls takes the same path as before.
+**Cost.** A call that rolls and declares all its keys takes two runs, where it took one, and the second is in no convoy. One that finds a key takes three, where it took two. The throughput of a drop that rolls was not measured. A call that never rolls takes the same path as before.
 
 ### No design closes it and keeps the modules
 

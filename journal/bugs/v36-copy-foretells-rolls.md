@@ -28,9 +28,14 @@ So the suspicion is wrong: a restore draws a new secret, and a backup holds only
 - **It is random, and not the count of moves.** Two copies, or a copy and an original that moves later, have the same count.
 - No call has to carry its salt. A move stops every gateway, and a run without effect shows nothing of its roll.
 
-RESULTS
+| Won again on the original | `fcd08019` | Now |
+|---|---|---|
+| a copy on other ports | 44 of 44 | 4 of 51 |
+| the same, and the original moves too | 38 of 38 | 6 of 47 |
 
-**A copy whose cluster file is unchanged still foretells.** UNCHANGED It has the same disks and inputs as a restart, so it can roll differently only if every restart does too.
+**A copy whose cluster file is unchanged still foretells.** It has the same disks and inputs as a restart, so it can roll differently only if every restart does too.
 That would be possible, but a request that is sent again after a restart is promised the same rolls. The guarantees already assume that no caller reaches such a copy.
+
+The simulator shows that a restart rolls as before. A try with real processes, running the copy and then the original on the same ports of one machine, hung twice and was not traced.
 
 **Tests.** `copy_foretells_rolls.py` with its cases, and `a_cluster_rolls_anew_after_a_move_and_not_after_a_restart`.
