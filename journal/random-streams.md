@@ -47,4 +47,10 @@ A real retention is hours, so the system is unchanged.
 | 9% | decoding it, mostly because the simulator asked for a sequencer's whole evidence in each turn | it asks for the stamp |
 | 3% | comparing maps | by their runs |
 
+Seeds 0 to 39, side by side on a busy machine, took 170 CPU-seconds before and 107 after: 2.5 s for each play.
 What is left is flat: no function has over 3%, except for copying and zeroing memory. A seed is some 13 simulated seconds of up to 27 nodes. No check was removed.
+
+## The edit loop
+
+The stories take 3,400 CPU-seconds and the model checks 260, while a minute on 8 cores has 480. So `make quick` keeps the other unit tests and 24 seeds, and runs a story only by its name.
+After an edit of one line in the executor it took 47 s on 8 cores, beside a sweep that used five of them. A change to a type of the model rebuilds everything, which takes about ten CPU-minutes.

@@ -70,9 +70,15 @@ fn known_issue_h95_throttling_refuses_wide_reads_about_as_often_as_narrow_ones()
 }
 
 /// That seed's transfers move 93 bytes in a round trip. Here all of its load falls on one partition.
-fn fetching_in_tiny_chunks() -> World {
+fn fetching_in_tiny_chunks(is_healed: bool) -> World {
     let (topology, incidents) = (Topology { lanes: 1, partitions: 1 }, Default::default());
-    let mut world = World::new(Scenario { topology, incidents, ..Scenario::as_found(701_371) });
+    let mut scenario = Scenario { topology, incidents, ..Scenario::as_found(701_371) };
+    // A healed world has a quarter of the load.
+    scenario.request_gap_us /= if is_healed { 4 } else { 1 };
+    let mut world = World::new(scenario);
+    if is_healed {
+        world.heal();
+    }
     world.demand_serving();
     world.run_for(5 * SECOND);
     world.restore(NodeId::Replica(PartitionId(0), Zone(1)), Backup::default(), 2 * SECOND);
@@ -82,12 +88,12 @@ fn fetching_in_tiny_chunks() -> World {
 #[test]
 #[should_panic = "fetching state"]
 fn known_issue_h70_a_fetch_in_tiny_chunks_ends_under_the_load() {
-    fetching_in_tiny_chunks().demand_serving();
+    fetching_in_tiny_chunks(false).demand_serving();
 }
 
 #[test]
 fn a_fetch_in_tiny_chunks_ends_once_the_load_rests() {
-    fetching_in_tiny_chunks().settle();
+    fetching_in_tiny_chunks(true).settle();
 }
 
 /// Plays a seed's scenario with a draw of faults that once failed: as it was found, and with all that the seed draws.
