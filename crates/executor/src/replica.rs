@@ -431,6 +431,7 @@ impl Replica {
                 );
                 status.sent_log_bytes = running.scheduler.exchange().sent_log.bytes() as u64;
                 status.inbox_bytes = running.scheduler.exchange().inbox.bytes() as u64;
+                status.remnant_bytes = running.scheduler.exchange().inbox.remnant_bytes() as u64;
                 status.archive_bytes = running.archive.bytes() as u64;
                 status.has_foreign_rows = running.scheduler.moving().foreign != Default::default();
                 status.task_bytes = running.scheduler.task_bytes() as u64;
@@ -438,6 +439,7 @@ impl Replica {
                 status.change_log_bytes = change_log.holdings.bytes;
                 status.pending_entry_bytes = recorder.pending_bytes();
                 status.change_gap = change_log.first_gap(recorder);
+                status.retired_changes = recorder.recording.retired();
                 status.is_change_gap_lasting = change_log.has_only_lasting_gaps(recorder);
                 status.notes.extend(running.scheduler.move_tasks.unproven.keys().map(|id| {
                     format!(

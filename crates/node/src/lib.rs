@@ -26,13 +26,14 @@ mod memo_file;
 mod node;
 mod registrar;
 mod replica;
+mod retired_logs;
 mod rollback_guard;
 mod sequencer;
 mod stop_signals;
 mod transport;
 mod wall_clock;
 
-pub use backup::{Patient, open_target};
+pub use backup::{Passing, Patience, open_target};
 pub use founding::{has_never_joined, has_never_run};
 pub use handover::Handover;
 pub use listen::Listen;

@@ -27,7 +27,7 @@ use std::{
 use anyhow::Result;
 pub use bases::Base;
 pub use damage::Sound;
-use futures::{StreamExt, TryStreamExt, future::try_join, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join3, stream};
 pub(crate) use holes::{Cause, Piece, Shapes};
 use lockstep_model::{BackupPlan, Epoch, PartitionId, Position};
 use lockstep_portable::{Place, Progress, Promise, StoredShape};
@@ -39,7 +39,7 @@ pub use times::Span;
 pub use tokens::LastTokens;
 
 use crate::{
-    names::{self, BaseName, Gap, Reached},
+    names::{self, BaseName, Gap, Reached, Witness},
     objects::{CALLS_AT_ONCE, Flaw, Objects, or_flaw},
 };
 
@@ -57,6 +57,8 @@ pub struct Inventory {
     pub(crate) last_promise: u64,
     pub(crate) progress: BTreeMap<PartitionId, Progress>,
     pub(crate) reached: Vec<Reached>,
+    /// By partition: how far its log would still be known to go, if any one object were lost.
+    told_twice: BTreeMap<PartitionId, Position>,
     pub(crate) shapes: Shapes,
     /// The epochs of the stored shapes that differ from the one before, or are lost.
     pub(crate) reshapings: BTreeSet<Epoch>,
@@ -95,8 +97,11 @@ pub enum Unrestorable {
 impl Inventory {
     /// It reads in the opposite order to that in which uploaders write, so it can run beside them.
     pub async fn load(objects: Objects) -> Result<Inventory> {
-        let (promise, top) =
-            try_join(objects.last_promise(), objects.target.list(names::TOP)).await?;
+        let is_ours =
+            |name: &str| names::disputed(name).is_some() || names::suspect(name).is_some();
+        let top = objects.list(names::TOP, |name| is_ours(name).then(|| name.to_owned()));
+        let gaps = objects.list(names::GAPS, Gap::parse);
+        let (promise, top, earlier_gaps) = try_join3(objects.last_promise(), top, gaps).await?;
         let mut inventory = Inventory {
             bases: BTreeSet::from_iter(objects.bases(names::BASES).await?),
             objects,
@@ -106,6 +111,7 @@ impl Inventory {
             last_promise: 0,
             progress: BTreeMap::new(),
             reached: Vec::new(),
+            told_twice: BTreeMap::new(),
             shapes: Shapes::default(),
             reshapings: BTreeSet::new(),
             unshaped_from: Epoch(0),
@@ -114,7 +120,7 @@ impl Inventory {
             opened: BTreeMap::new(),
             judged: Mutex::default(),
         };
-        inventory.read_progress().await?;
+        inventory.read_progress(&earlier_gaps).await?;
         if let Some((number, promise)) = promise {
             inventory.adopt(number, promise);
         }
@@ -123,14 +129,21 @@ impl Inventory {
         Ok(inventory)
     }
 
-    async fn read_progress(&mut self) -> Result<()> {
+    async fn read_progress(&mut self, gaps: &[Gap]) -> Result<()> {
         let mut partitions = BTreeSet::from_iter(self.bases.iter().map(|base| base.partition));
         partitions.extend(self.objects.list(names::PROGRESS, names::partition).await?);
         self.progress = partitions.iter().map(|&it| (it, Progress::default())).collect();
         let found = self.read_all(partitions, names::progress).await?;
         self.progress.extend(found);
-        self.reached = self.objects.list(names::REACHED, Reached::parse).await?;
+        self.reached = self.objects.copies(gaps).await?;
         for (&partition, progress) in &mut self.progress {
+            let seconds = self
+                .reached
+                .iter()
+                .filter(|it| (it.0.partition, it.1) == (partition, Witness::Second));
+            let ends = seconds.map(|it| it.0.range.end);
+            self.told_twice
+                .insert(partition, ends.fold(Place::to_model(progress.through), Ord::max));
             if progress.through.is_some()
                 && let Some(further) =
                     self.objects.progress_beyond((partition, progress), &self.reached).await?
@@ -161,7 +174,10 @@ impl Inventory {
             }
         }
         for (partition, promised) in (0..=u16::MAX).map(PartitionId).zip(&promise.progress) {
-            if Place::to_model(promised.through) > self.through(partition) {
+            let (through, told) =
+                (Place::to_model(promised.through), self.told_twice.entry(partition).or_default());
+            *told = through.max(*told);
+            if through > self.through(partition) {
                 self.progress.insert(partition, promised.clone());
             }
         }

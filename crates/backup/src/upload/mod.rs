@@ -35,11 +35,12 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::future::{BoxFuture, join, join5};
-use lockstep_executor::query::{Answer, Query, Reply, Standing, Unanswered};
-use lockstep_model::{
-    BackupPlan, Epoch, LogTime, PartitionId, Position, Time, Zone, tuning::BackupTuning,
+use futures::{
+    channel::mpsc,
+    future::{BoxFuture, join3, join5},
 };
+use lockstep_executor::query::{Answer, Query, Reply, Standing, Unanswered};
+use lockstep_model::{BackupPlan, Epoch, LogTime, PartitionId, Time, Zone, tuning::BackupTuning};
 pub use lockstep_portable::{Inheritance, Site};
 use lockstep_portable::{Place, Progress, Promise};
 
@@ -49,6 +50,8 @@ use crate::{history::History, names::BaseName, objects::Objects};
 pub const FAILURE_NOTE: &str = "its backup fails: ";
 /// How the failure ends that tells of a lost object, while the upload makes up for that.
 pub const MENDING_NOTE: &str = ". New bases are being taken";
+/// How many copies of progresses may wait for their deletion.
+const MAX_OUTDATED: usize = 64;
 
 /// The replica, and its machine.
 pub trait Host {
@@ -82,7 +85,7 @@ pub struct Report {
     /// By this replica.
     pub uploaded_bytes: u64,
     /// By [`Job`].
-    failures: [Option<String>; 6],
+    failures: [Option<String>; 7],
 }
 
 #[derive(Clone, Copy)]
@@ -92,6 +95,8 @@ enum Job {
     Audit,
     Scrub,
     Prune,
+    /// That of the copies of the progress before.
+    Deletion,
     /// Those of the sibling that has the turn.
     Sibling,
 }
@@ -107,8 +112,10 @@ struct Upload {
     /// The furthest that was read or written.
     progress: RefCell<Progress>,
     has_turn: Cell<bool>,
-    /// Where the changes must get to, while a base waits for them.
-    awaited: Cell<Option<Position>>,
+    /// Takes the names of the copies of progresses that are to be deleted.
+    outdated: RefCell<mpsc::Sender<String>>,
+    /// Partition 0 reports the lag of the whole backup, unless it is down. So the others repeat that while its upload is behind.
+    first_restorable_ms: Cell<Option<u64>>,
     /// Of the last few rounds of changes that have ended well.
     slowest_round: Cell<Duration>,
     /// The longest that a page has taken to arrive after its base had given way.
@@ -124,7 +131,9 @@ struct Upload {
 /// It never ends.
 pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc<Mutex<Report>>) {
     let (standing, history, progress, has_turn, audits, promise, withdrawal) = Default::default();
+    let (outdated, to_delete) = mpsc::channel(MAX_OUTDATED);
     let upload = Upload {
+        outdated: outdated.into(),
         host,
         objects,
         setup,
@@ -133,7 +142,7 @@ pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc
         history,
         progress,
         has_turn,
-        awaited: Cell::default(),
+        first_restorable_ms: Cell::default(),
         slowest_page: Cell::default(),
         slowest_round: Cell::default(),
         audits,
@@ -145,7 +154,7 @@ pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc
         upload.upload_bases(),
         upload.audit(),
         upload.scrub(),
-        join(upload.prune(), upload.record_leads()),
+        join3(upload.prune(), upload.record_leads(), upload.delete_outdated(to_delete)),
     )
     .await;
 }
@@ -178,7 +187,8 @@ impl Upload {
             // Later epochs may be of a history that this replica will not have.
             let uploaded = Place::to_model(progress.through).epoch.back(1);
             report.epoch = uploaded.min(self.standing.get().admitted);
-            let millis = progress.unbased_since_ms.unwrap_or(progress.reached().millis);
+            let millis =
+                restorable_ms(&progress).min(progress.first_restorable_ms.unwrap_or(u64::MAX));
             report.restorable = Some(LogTime { millis });
         });
         self.progress.replace(progress);
@@ -198,6 +208,11 @@ impl Upload {
         });
         result.ok()
     }
+}
+
+/// Where a restore would end, as far as that partition's upload knows.
+fn restorable_ms(progress: &Progress) -> u64 {
+    progress.unbased_since_ms.unwrap_or(progress.reached().millis)
 }
 
 impl Report {
