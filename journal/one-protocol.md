@@ -46,3 +46,4 @@ The conversion adds about a dozen syncs to a replica's restart. As with a change
 
 **Wrong guesses.** That only commands which decode the configuration had to run the previous program. An independent test, by a model, found that `export` asks for receipts, which an old replica refuses.
 And `resize --dir` read the configuration while it connected, before it had asked for the format.
+The door of `lockstep up` led to a replica while all sequencers restarted, and that refused HTTP calls for good in five runs of six. A change of lanes had the same flaw. The door now waits a second for a sequencer.

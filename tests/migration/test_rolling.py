@@ -73,6 +73,8 @@ def test_upgrade_half_go_back_upgrade_all_and_finalise_with_nothing_failed(
     release = ROOT / "target/old" / commit / "lockstep"
     with running("--partitions", "2", "--lanes", "2", "--secure", program=release) as cluster:
         names = sorted(cluster.nodes)
+        # The old `up` stays, and its door leads to a replica while all sequencers restart.
+        cluster.endpoint = cluster.nodes["seq-1-1"]["address"]
         cluster.run("deploy", str(ROOT / "tests/bugs/cases/pages.wasm"))
         game = ["game", "--role", "application", "--allow", "pages.count"]
         cluster.env["GAME_TOKEN"] = cluster.run("token", "create", *game).strip()

@@ -25,6 +25,8 @@ const STAGGER: Duration = Duration::from_millis(10);
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// How much longer to look for a serving node, once one has said that it is not.
 const TIMEOUT_FOR_BETTER: Duration = Duration::from_millis(300);
+/// All sequencers restart together in a change of era, and a replica would refuse a transaction for good.
+const TIMEOUT_FOR_RESTART: Duration = Duration::from_secs(1);
 
 /// The API addresses behind the door.
 pub struct Targets {
@@ -63,9 +65,15 @@ pub async fn serve(listener: TcpListener, targets: watch::Receiver<Arc<Targets>>
 }
 
 async fn join(mut client: TcpStream, targets: &Targets, turn: usize) -> io::Result<()> {
-    let address = match best(&targets.sequencers, turn).await {
-        Some(sequencer) => sequencer,
-        None => best(&targets.replicas, turn).await.ok_or(io::ErrorKind::NotConnected)?,
+    let deadline = Instant::now() + TIMEOUT_FOR_RESTART;
+    let address = loop {
+        match best(&targets.sequencers, turn).await {
+            Some(sequencer) => break sequencer,
+            None if Instant::now() < deadline => sleep(STAGGER).await,
+            None => {
+                break best(&targets.replicas, turn).await.ok_or(io::ErrorKind::NotConnected)?;
+            }
+        }
     };
     let mut node = TcpStream::connect(address).await?;
     client.set_nodelay(true)?;
@@ -112,13 +120,15 @@ mod tests {
     /// A node that gives every request the same reply.
     async fn node(reply: &'static str) -> String {
         let (listener, address) = listener().await;
-        tokio::spawn(async move {
-            while let Ok((mut caller, _)) = listener.accept().await {
-                let _ = caller.read(&mut [0; 100]).await;
-                let _ = caller.write_all(reply.as_bytes()).await;
-            }
-        });
+        tokio::spawn(answer_all(listener, reply));
         address
+    }
+
+    async fn answer_all(listener: TcpListener, reply: &str) {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            let _ = caller.read(&mut [0; 100]).await;
+            let _ = caller.write_all(reply.as_bytes()).await;
+        }
     }
 
     async fn assert_door_leads_to(reply: &str, sequencers: Vec<String>) {
@@ -143,6 +153,16 @@ mod tests {
         let (_never_accepts, paused) = listener().await;
         let sequencers = vec![DEAD.into(), paused, node(BEHIND).await, node(SERVING).await];
         assert_door_leads_to(SERVING, sequencers).await;
+    }
+
+    #[tokio::test]
+    async fn the_door_waits_for_a_sequencer_that_is_restarting() {
+        let (restarting, address) = listener().await;
+        tokio::spawn(async move {
+            drop(restarting.accept().await);
+            answer_all(restarting, SERVING).await;
+        });
+        assert_door_leads_to(SERVING, vec![address]).await;
     }
 
     #[tokio::test]

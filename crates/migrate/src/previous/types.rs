@@ -183,7 +183,7 @@ fn the_types_that_are_shared_with_the_present_format_are_as_in_format_18() {
     };
 
     present::assert_formats!(
-        (FORMAT_VERSION, "0000000000000000"),
+        (FORMAT_VERSION, "83c94819b53f101a"),
         [
             NodeId, Phase, Cause, Stage, LaneStage, Step, Cursor, Kept, Config, Era, Genesis, Head,
             Tail, Label

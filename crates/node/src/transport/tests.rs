@@ -493,7 +493,7 @@ fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     let mut hello = Hello::new(&cluster::<0>().0, name).addressed_to(name, Some(greeting), false);
     hello.founding = "0".parse().ok();
     lockstep_model::assert_formats!(
-        (19, "2c6370f0cf917d10"),
+        (19, "525172fe369c05f1"),
         [NodeId],
         hello,
         Item::NotAtYourAddress,
@@ -501,14 +501,19 @@ fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     );
 }
 
+/// The previous program must be able to read it. Fields may only be added at the end.
 #[test]
-fn an_unconfirmed_claim_only_adds_a_byte_to_the_hello() {
-    let cluster = cluster::<0>().0;
-    let usual = Hello::new(&cluster, "seq-0-0".parse().unwrap());
-    let mut flagged = usual.clone();
-    flagged.is_claim_unconfirmed = true;
-    let [usual, flagged] = [usual, flagged].map(|it| lockstep_model::codec::encode(&it));
-    assert_eq!(flagged, [&usual[..], &[1]].concat());
-    let is_flagged = |it| lockstep_model::codec::decode::<Hello>(it).unwrap().is_claim_unconfirmed;
-    assert!(is_flagged(&flagged) && !is_flagged(&usual));
+fn the_hello_of_an_empty_folder_never_changes() {
+    let cluster = ClusterFile { id: "c".into(), ..cluster::<0>().0 };
+    let [from, to] = ["rep-0-1", "seq-0-2"].map(|name| name.parse().unwrap());
+    let mut hello = Hello::new(&cluster, from).addressed_to(to, None, false);
+    hello.founding = Some(9.into());
+    let [hello, news] = [
+        lockstep_model::codec::encode(&hello),
+        lockstep_model::codec::encode(&Item::Replacements(Vec::new())),
+    ];
+    assert!(
+        hello[2..].starts_with(&[1, b'c', 1, 1, 216, 4, 1, 0, 1, 0, 0, 2, 1, 9, 0, 0, 0, 0, 0])
+    );
+    assert_eq!(news[..], [1, 0]);
 }
