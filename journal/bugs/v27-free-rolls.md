@@ -87,7 +87,7 @@ Memory of earlier calls only moves *t*, and the caller can lengthen a loser at w
 | Run each call with 32 seeds, find the keys of all, and choose one in the last run | nothing, but it only bounds the gain | A thousand tries still avoid the worst fifth of the prizes, and fuel and keys are 32 times as many |
 | Exempt a run that touches nothing new after its roll | nothing | It would keep `buy_box` at one run. But a jackpot that goes into the wallet is such a run, and its losers are not |
 
-These were argued, and not built. Working modules matter more than a cheat that needs a hostile token and a module that ignores the guide, so the guarantees state the limit.
+These were argued, and not built. Working modules matter more than a cheat that needs a hostile token and a module that ignores the guide, so the bug stays among the known issues.
 
 **What remains.** Losers that are slower within as many runs, or that follow more than seven keys in a row. Losers that need over eight times the winner's allowance (`known_issue_v27_...`).
 And the `saved_only` calls that are in the log before a sequencer has seen the first of them abort.

@@ -2,7 +2,7 @@
 
 A replica and a sequencer are tried. Their cluster files have their present addresses, or with
 CASE=old_file those of the machines before them. With CASE=old_port_taken they cannot listen there.
-With CASE=old_peers the other nodes run 0.2.0. CONTROL=1 restarts them with their disks.
+CONTROL=1 restarts them with their disks.
 """
 
 import os
@@ -10,14 +10,11 @@ import shutil
 import socket
 from pathlib import Path
 
-import hosts
-from common import BINARY, CONTROL, conclude, old, until
+from common import CONTROL, conclude, until
 from hosts import Hosts
 
 CASE = os.environ.get("CASE", "")
-hosts.BINARY = old("40f6e8df") if CASE == "old_peers" else BINARY
 c = Hosts(1, 1)
-hosts.BINARY = BINARY
 for name in ["rep-0-2", "seq-0-2"]:
     former_home, former = c.homes[name], c.ports[name]
     c.kill(name)

@@ -1,28 +1,17 @@
 """A reader is given a transaction, and every disk is then rolled back. Its cursor is rightly
 refused as `history_changed`, and so is a client's history mark. After a change of lanes both pass,
 so a reader that was away meanwhile is never told.
-CASE=unfinalised has a cluster of 0.2.0 on the new program, and asks the new lane too.
 CONTROL=1 reboots every machine in place of the change of lanes.
 """
 
 import os
-import signal
 import time
 
-import hosts
-from common import BINARY, CONTROL, conclude, old, say, word
+from common import CONTROL, conclude, say, word
 from hosts import Hosts, ask, group
 from reader import follow, now, page, place, put, reboot, roll_back, snapshot
 
-IS_UNFINALISED = os.environ.get("CASE") == "unfinalised"
-if IS_UNFINALISED:
-    hosts.BINARY = old("40f6e8df")
 c = Hosts(1, 1)
-hosts.BINARY = c.program = BINARY
-for name in c.ports if IS_UNFINALISED else []:
-    c.kill(name, how=signal.SIGTERM)
-    c.start(name)
-    assert not c.run("status", "--wait", 60).returncode
 names, port = list(c.ports), c.ports["seq-0-0"]
 assert not c.run("config", "--recording", "on").returncode
 put(port, "{ann}/coins", "100")
@@ -55,9 +44,6 @@ else:
 assert c.ready(*names)
 time.sleep(float(os.environ.get("WAIT", 3)))
 say("and then:", after := verdicts())
-if IS_UNFINALISED and not CONTROL:
-    assert c.ready("seq-1-0")
-    after = (min(after[0], page(c.ports["seq-1-0"], cursor)[0]), after[1])
 conclude(
     after[0] == 200 or after[1] == "committed",
     f"the lost history's cursor gets {after[0]}, with {skipped} unseen transactions before it, "

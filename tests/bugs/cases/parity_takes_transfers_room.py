@@ -27,6 +27,8 @@ for name in cluster.replicas:
     Path(f"{cluster.dir}/{name}/ballast").write_bytes(ballast)
 harness.BINARY = BINARY
 cluster.restart_cold()
+cluster.command("upgrade", "finalise", check=True, timeout=60)
+assert cluster.ready(*cluster.names, seconds=30)
 cluster.kill(LOST)
 shutil.rmtree(f"{cluster.dir}/{LOST}/data")
 cluster.start(LOST)

@@ -1,9 +1,7 @@
-"""An upgrade never ends in a cluster that has shrunk: status says `settling` for good, and
-the guide says that the next upgrade must wait for that.
+"""An upgrade never ends in a cluster that has shrunk, since a retired registrar gets no epochs.
 
-A folder settles once its node has run and stored an epoch of the new format. A retired registrar
-gets no epochs. CASE=emptied needs no upgrade: in a cluster of this build that has settled, a
-retired registrar loses its disk. Its new folder is stamped with the former format.
+CASE=emptied needs no upgrade: a retired registrar loses its disk, and its new folder is stamped
+with the former format.
 CONTROL=1 leaves out the shrink.
 """
 
