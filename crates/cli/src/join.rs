@@ -55,7 +55,12 @@ pub struct Claims {
 }
 
 pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Exit> {
-    home.prepare_folder(name)?;
+    let folder = home.options(name).folder;
+    let is_outdated = lockstep_migrate::needs_previous_program(&folder)?;
+    // The cluster's format decides which program joins it, and not the folder's.
+    if !is_outdated {
+        home.prepare_folder(name)?;
+    }
     let node = NodeEntry::at(name, &host, port.into()).map_err(anyhow::Error::msg)?;
     let (file, config, claims, nodes) = crate::block_on(async {
         let client = Client::connect(&endpoint).await?;
@@ -71,6 +76,11 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
         is_joining || has_joined,
         "{name} is not joining. To add it, run `lockstep resize` first. To restart \
          it use `lockstep node`, and to move it here use `lockstep replace`"
+    );
+    ensure!(
+        !is_outdated,
+        "{} is from before the cluster's upgrade. Empty it and run this again, and the node will catch up",
+        folder.display()
     );
     let path = home.cluster_path();
     path.parent().map(lockstep_storage::files::create_dir).transpose()?;
