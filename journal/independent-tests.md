@@ -65,6 +65,34 @@ These were each seen once or twice, and not traced either:
 
 **A fork beside an open Python client** crashed none of 200 children. With a channel of the program's own opened before the import it crashed 1 of 100, and with `GRPC_ENABLE_FORK_SUPPORT=1` 6 of 100. The clients' guide rules out both.
 
+## The upgrade to format 19
+
+An independent test of the upgrade, by a model, began from real clusters of `40f6e8df` and `fcd08019`, of 6 to 15 processes. Most runs used a build of about `06fa7882`, and 13 were repeated on `32bca248`.
+`lockstep-format-18` was a build of the hook from before 0.2.1's last fixes, and not the release.
+
+Its clients used HTTP, and shared no code with the product. They sent trades with a deposit, crossing transfers and claims on a drop, under chosen and dated ids, and repeated each until it had an outcome.
+Others set timers, read the feed, and sent writes once without an id, mostly as `saved_only`. The check compared the balances with sums over the record, repeated 120 ids, and compared the order with real time, and the feed with the record.
+It noticed a planted double payment and a deleted write. 100 such checks covered 148,357 requests and 8,899 timers. In those that had them, 11,748 writes were answered *saved*.
+
+| Promise | Tried | Verdict |
+|---|---|---|
+| nothing is lost or paid twice, whoever dies at any step | 60 random strikes at four steps: one or two zones, a partition, the sequencers or all nodes were killed, paused or rebooted, and one of each group was emptied or restored. Also SIGTERM, a dropped pause and two commands at once | held |
+| an old or empty folder catches up | a zone, two zones (which answered nothing alone), only `data` or all but it, and after replacements, other ports or a later change of lanes | held |
+| going back before `finalise` | both releases, after folders had been emptied and replaced | held |
+| tokens | revoked before, between and after, with old and empty folders returning | held |
+| the backup and the feed go on | restores to the epochs around the change, a target that was away throughout, and cursors from before two changes of lanes | held |
+| any shape | resized, with retired registrars, restored, under `up`, and a copy upgraded beside its original | held, but for `join` |
+| commands work before `finalise` | status, verify, config, timers, modules, backup, changes, explain, export, token, replace, resize, recover, and a missing previous program | held, but for `export` |
+| old clients and modules work | both releases' `bench` and `marketplace.wasm`, but not their Go, Python or TypeScript clients | held: no trade failed in four runs without a fault |
+| a pause of at most 1.5 s | one cluster of one or two partitions on three shared cores | 0.4 to 0.9 s, and up to 2.9 s beside other clusters. At 5,000 requests a second, the slowest trade took 1.9 s. Idle cores and large clusters were not tried |
+
+It found:
+- `export` failed before `finalise`, after printing the rows. That is fixed.
+- After `finalise`, `join` on a folder from before ran the previous program, which said to use another program. It now says to empty the folder. Claiming a name in a folder of another format would have needed a second way to open one.
+- `resize --dir` refuses to add a node whose folder was kept for a migration's way back from before the upgrade. It says to use an empty folder.
+- After a power cut at the close, with a zone gone for good, the first `recover` failed in 4 of 8 runs: its vouchers end with the era. The second worked in all three that tried it. That is the lead above, from a change of lanes.
+- With a zone killed in the pause, at 5,000 requests a second on three cores, 2 to 3% of the trades failed, as overloaded in the run that kept the reasons. No run killed a zone without an upgrade, so the cause is open.
+
 ## Changed tests
 
 The tests of the fixes also read each changed test, and found these weaker:
