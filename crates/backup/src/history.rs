@@ -42,7 +42,7 @@ impl History {
         self.first_missed(other).into_iter().chain(other.first_missed(self)).min()
     }
 
-    /// If so, [`History::fork`] misses none. Before `upgrade finalise`, each lists only its newest branch.
+    /// If so, [`History::fork`] misses none. A history that format 17 wrote lists only its newest branch.
     pub fn shares_a_branch(&self, other: &History) -> bool {
         self.branches.iter().any(|branch| other.branches.contains(branch))
     }

@@ -127,8 +127,8 @@ struct Permit {
 }
 
 impl Permit {
-    /// Nodes of 0.2.0 give no lease, and nor does any node of a secure cluster that is down, since it may have missed the
-    /// revocation of this command's token. They hear from the new machine, which has a certificate, and which calls its
+    /// No node of a secure cluster that is down gives a lease, since it may have missed the
+    /// revocation of this command's token. Such nodes hear from the new machine, which has a certificate, and which calls its
     /// claim confirmed only while the checks are recent.
     async fn announce(&self, claim: &Replacement) -> anyhow::Result<()> {
         let mut stored = 0;

@@ -246,8 +246,7 @@ fn backup_plan(
     Some(if wanted.inherited { plan.into_inherited() } else { plan })
 }
 
-/// A configuration that has every change which was answered before this call. Format 17 has no proofs, so there it is
-/// only the last known.
+/// A configuration that has every change which was answered before this call.
 pub async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {
     let called = Instant::now();
     loop {

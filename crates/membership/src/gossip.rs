@@ -52,7 +52,6 @@ pub struct Gossip {
     /// When a replica asks again, unless a sequencer has borne out its copy by then.
     retry_at: Option<Time>,
     is_replica: bool,
-    wants_leases: bool,
     /// At most three for each message of this turn.
     replies: Vec<(NodeId, Tokens)>,
 }
@@ -84,7 +83,6 @@ impl Gossip {
             ask_at,
             retry_at: None,
             is_replica: awaits_check,
-            wants_leases: false,
             replies,
         }
     }
@@ -97,13 +95,6 @@ impl Gossip {
     /// Whether the node may serve callers, once the copy that [`Gossip::hear`] left is in force.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
-    }
-
-    /// Call it once the node's folder has promised format 18. Older sequencers could not read the question.
-    pub fn ask_for_leases(&mut self) {
-        if self.is_replica && !std::mem::replace(&mut self.wants_leases, true) {
-            self.ask_at = Time::default();
-        }
     }
 
     /// If the message renews this node's lease on the copy `held`, returns how long ago the new lease began.
@@ -168,7 +159,7 @@ impl Gossip {
             let GossipTuning { interval, unconfirmed_interval } = self.tuning;
             let is_sure = self.is_confirmed && !self.awaits_check;
             self.ask_at = now + if is_sure { interval } else { unconfirmed_interval };
-            if self.wants_leases {
+            if self.is_replica {
                 self.replies.push((self.sequencers[0], Tokens::WantLease(now)));
                 self.retry_at = Some(now + interval / 4);
             }

@@ -14,12 +14,6 @@
 //! A sequencer that has been paused or cut off may have an old configuration. So it first proposes a next version that
 //! changes nothing, and accepts only if the epoch log commits that promptly.
 //!
-//! # Claims of 0.2.0
-//!
-//! Its nodes believe any claim with a higher number, and its `join` numbers a claim by its tries. So a sequencer that accepts or
-//! hears of such a claim while the name is being added *raises* it above those that were left behind. The replica at that
-//! address [takes it up](Fence::resume). A sequencer's or a registrar's is not raised, since its records are marked with its claim.
-//!
 //! # The invariant
 //!
 //! A join's claim becomes news only within [`MAX_DELAY`] of a moment at which a resize was waiting for the name.
@@ -33,18 +27,13 @@ use crate::fencing::{Fence, Named, Replacement};
 /// A commit that takes longer says too little about the present.
 pub const MAX_DELAY: Duration = Duration::from_secs(5);
 
-/// No `join` of 0.2.0 has been tried so often.
+/// Above the claims that 0.2.0 stored, which a `join` numbered by its tries.
 const FIRST_NUMBER: u32 = 1000;
 
 /// A join that begins under `config` has a higher number than this. Each acceptance raises the version, so that join
 /// outranks all claims that were accepted before, even by a sequencer that has told nobody.
 pub fn floor_of_numbers(config: &Config) -> u32 {
     FIRST_NUMBER.saturating_add(config.version)
-}
-
-/// Whether a join's claim is numbered as 0.2.0 does it.
-pub fn is_low<Node>(claim: &Replacement<Node>) -> bool {
-    claim.incarnation.number <= FIRST_NUMBER
 }
 
 /// The applications that have reached one sequencer.
@@ -56,7 +45,6 @@ pub struct Applications<Node> {
 struct Proposal<Node> {
     nonce: u64,
     made_at: Time,
-    config: Config,
     claims: Vec<Replacement<Node>>,
 }
 
@@ -86,8 +74,7 @@ impl<Node: Named> Applications<Node> {
         let (claims, refused): (Vec<_>, Vec<_>) = (mem::take(&mut self.waiting).into_values())
             .partition(|claim| config.is_adding(claim.node.name()));
         if !claims.is_empty() {
-            let (nonce, config) = (propose(config.next()), config.clone());
-            self.proposal = Some(Proposal { nonce, made_at: now, config, claims });
+            self.proposal = Some(Proposal { nonce: propose(config.next()), made_at: now, claims });
         }
         refused
     }
@@ -98,23 +85,14 @@ impl<Node: Named> Applications<Node> {
 
     /// Takes the outcome of a proposal, and tells `fence` the claims that it has accepted.
     pub fn decide(&mut self, now: Time, nonce: u64, is_committed: bool, fence: &mut Fence<Node>) {
-        let Some(Proposal { made_at, config, claims, .. }) =
-            self.proposal.take_if(|it| it.nonce == nonce)
+        let Some(Proposal { made_at, claims, .. }) = self.proposal.take_if(|it| it.nonce == nonce)
         else {
             return;
         };
         if !is_committed || now - made_at > MAX_DELAY {
             return claims.into_iter().for_each(|claim| self.add(claim));
         }
-        for mut claim in claims {
-            let name = claim.node.name();
-            let keeps_log =
-                matches!(name, NodeId::Sequencer(..)) || config.registrars.contains(&name);
-            if is_low(&claim) && !keeps_log && !fence.ignores(name, claim.incarnation) {
-                claim.incarnation.number = floor_of_numbers(&config).saturating_add(1);
-            }
-            fence.learn(vec![claim]);
-        }
+        fence.learn(claims);
     }
 }
 
@@ -136,24 +114,6 @@ mod tests {
 
     fn claim(node: NodeId, number: u32) -> Replacement<NodeId> {
         Replacement { incarnation: Incarnation { number, lot: 5 }, node }
-    }
-
-    #[test]
-    fn a_low_claim_is_raised_unless_a_later_one_is_known() {
-        let (name, now) = ("rep-1-0".parse::<NodeId>().unwrap(), Time::default());
-        let mut adding = Config::first(Topology { partitions: 1, lanes: 1 });
-        adding.add_partition();
-        let outcome = |known| {
-            let mut applications = Applications::default();
-            let mut fence = Fence::restore(sequencer(), Default::default());
-            applications.add(claim(name, 1));
-            applications.review(now, &adding, |_| 7);
-            fence.learn(vec![claim(name, known)]);
-            applications.decide(now, 7, true, &mut fence);
-            fence.replacements()
-        };
-        assert_eq!(outcome(1), [claim(name, floor_of_numbers(&adding) + 1)]);
-        assert_eq!(outcome(2), [claim(name, 2)]);
     }
 
     #[test]

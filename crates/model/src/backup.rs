@@ -11,7 +11,7 @@ pub struct BackupPlan {
     /// An absolute path, or `s3://BUCKET/PREFIX`.
     pub target: String,
     /// How far back a restore can go, in log time. An [inherited](BackupPlan::is_inherited) one counts down from
-    /// `u32::MAX`, so read it with [`BackupPlan::least_retention_s`]. A replica of 0.2.0 then deletes nothing.
+    /// `u32::MAX`, so read it with [`BackupPlan::least_retention_s`].
     pub retention_s: u32,
     /// When the backup was started. Its lag counts from here until it can be restored.
     pub since: LogTime,

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupPlan, Epoch, LogTime, NodeId, PartitionId, Placement, Settings, Topology, Zone,
@@ -21,7 +21,6 @@ use crate::{
 const REGISTRARS_PER_ZONE: u16 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct Config {
     /// 0 when a history begins, and one more with each change.
     pub version: u32,
@@ -42,14 +41,10 @@ pub struct Config {
     pub recording_until: Option<LogTime>,
     pub backup: Option<BackupPlan>,
     /// The branches of the history, up to the epoch that began this version. See [`Config::list_branches`].
-    #[serde(skip)]
     pub branches: Branches,
-    #[serde(skip)]
     pub revoked: Revoked,
     /// The epoch leader's setting, while the configuration [lists it](Config::lists_receipt_retention).
-    #[serde(skip)]
     pub receipt_retention_s: Option<u64>,
-    #[serde(skip)]
     pub time_set: TimeSet,
 }
 
@@ -62,52 +57,6 @@ pub struct TimeSet {
     pub back_in: Epoch,
     /// The latest time that has ever been taken back. An earlier one may belong to two epochs.
     pub back_from_ms: u64,
-}
-
-/// How a [`Config`] is encoded.
-#[derive(Serialize, Deserialize)]
-enum AnyConfig {
-    First(#[serde(with = "Config")] Config),
-    /// From format 18.
-    WithBranches(#[serde(with = "Config")] Config, Branches),
-    WithRevoked(#[serde(with = "Config")] Config, Branches, Revoked),
-    WithReceiptRetention(#[serde(with = "Config")] Config, Branches, Revoked, u64),
-    WithTimeSet(#[serde(with = "Config")] Config, Branches, Revoked, Option<u64>, TimeSet),
-}
-
-impl Serialize for Config {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (config, branches, revoked) =
-            (self.clone(), self.branches.clone(), self.revoked.clone());
-        match (branches.is_empty(), revoked.is_empty(), self.receipt_retention_s) {
-            (.., seconds) if self.time_set != TimeSet::default() => {
-                AnyConfig::WithTimeSet(config, branches, revoked, seconds, self.time_set)
-            }
-            (true, true, None) => AnyConfig::First(config),
-            (false, true, None) => AnyConfig::WithBranches(config, branches),
-            (_, false, None) => AnyConfig::WithRevoked(config, branches, revoked),
-            (.., Some(it)) => AnyConfig::WithReceiptRetention(config, branches, revoked, it),
-        }
-        .serialize(serializer)
-    }
-}
-
-impl<'a> Deserialize<'a> for Config {
-    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Config, D::Error> {
-        Ok(match AnyConfig::deserialize(deserializer)? {
-            AnyConfig::First(config) => config,
-            AnyConfig::WithBranches(config, branches) => Config { branches, ..config },
-            AnyConfig::WithRevoked(config, branches, revoked) => {
-                Config { branches, revoked, ..config }
-            }
-            AnyConfig::WithReceiptRetention(config, branches, revoked, seconds) => {
-                Config { branches, revoked, receipt_retention_s: Some(seconds), ..config }
-            }
-            AnyConfig::WithTimeSet(config, branches, revoked, receipt_retention_s, time_set) => {
-                Config { branches, revoked, receipt_retention_s, time_set, ..config }
-            }
-        })
-    }
 }
 
 /// A proposal to make `config` the next version.

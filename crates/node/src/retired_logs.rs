@@ -19,7 +19,7 @@ use lockstep_platform::reactor::{Inbox, Reactor};
 use crate::jobs::{self, Pool};
 
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
-/// For how long a replica that has begun to serve waits to hear what its siblings have. An older build never says.
+/// For how long a replica that has begun to serve waits to hear what its siblings have. One may be down.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Further messages are dropped, while the disk is slow.
 const MAX_JOBS: usize = 16;
@@ -70,7 +70,7 @@ impl RefillDriver {
     }
 
     pub fn is_for_it(message: &Sibling) -> bool {
-        matches!(message, Sibling::Retired(_)) || *message == Sibling::WANT_RETIRED
+        matches!(message, Sibling::WantRetired | Sibling::Retired(_))
     }
 
     pub fn receive(&mut self, from: NodeId, message: Sibling) {
@@ -96,7 +96,7 @@ impl RefillDriver {
             (self.asked_at, self.needed) = (now, retired_changes);
             self.serving_since = serving.then(|| self.serving_since.unwrap_or(now));
             let asked = self.siblings.iter().filter(|_| !self.needed.is_empty());
-            outbox.extend(asked.map(|&it| (it, Message::Sibling(Sibling::WANT_RETIRED))));
+            outbox.extend(asked.map(|&it| (it, Message::Sibling(Sibling::WantRetired))));
         }
     }
 

@@ -39,8 +39,6 @@ const MAX_BYTES: u64 = 1 << 20;
 const VOID: &str = ".void-";
 /// Follows the usual name in that of a note whose user found the usual one taken.
 const USER: &str = ".user-";
-/// Builds that lack this format know no such notes.
-pub const MOVING_FORMAT: u32 = 18;
 
 pub struct RollbackGuard {
     path: PathBuf,
@@ -59,14 +57,12 @@ struct Note {
 }
 
 impl RollbackGuard {
-    /// `None` if no note can be kept here, and none that counts is left. `may_move` must be false while a build can
-    /// run the node that would not void a note under this user's own name.
+    /// `None` if no note can be kept here, and none that counts is left.
     pub fn open(
         dir: &Path,
         (cluster_id, founding): (&str, Founding),
         node: &NodeEntry,
         known: Replacements,
-        may_move: bool,
     ) -> Result<Option<RollbackGuard>, NodeError> {
         let usual = path_of(dir, cluster_id, node);
         let user = rustix::process::geteuid().as_raw();
@@ -77,7 +73,7 @@ impl RollbackGuard {
             Err(_) => void(path).map(|()| resume(path)),
         };
         let mut taken = take(&usual)?;
-        if taken.is_err() && may_move {
+        if taken.is_err() {
             taken = take(&path_for(user))?;
         }
         let moved = beside(&usual, USER).unwrap_or_default();
@@ -232,8 +228,7 @@ mod tests {
     }
 
     fn reopen(dir: &Path, node: &NodeEntry, known: Replacements) -> Promises {
-        let mut rollback_guard =
-            RollbackGuard::open(dir, shop(1), node, known, true).unwrap().unwrap();
+        let mut rollback_guard = RollbackGuard::open(dir, shop(1), node, known).unwrap().unwrap();
         let promises = rollback_guard.promises();
         rollback_guard.keep(PROMISED).unwrap();
         promises
@@ -273,7 +268,7 @@ mod tests {
     fn a_note_of_another_founding_does_not_condemn_the_disk() {
         let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
         reopen(dir.path(), node, Replacements::default());
-        let other = RollbackGuard::open(dir.path(), shop(2), node, Replacements::default(), false);
+        let other = RollbackGuard::open(dir.path(), shop(2), node, Replacements::default());
         assert_eq!(other.unwrap().unwrap().promises(), Promises::default());
     }
 
@@ -281,7 +276,7 @@ mod tests {
     fn a_note_that_cannot_be_written_stops_the_node_as_a_failed_disk_does() {
         let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
         let mut rollback_guard =
-            RollbackGuard::open(dir.path(), shop(1), node, Replacements::default(), false)
+            RollbackGuard::open(dir.path(), shop(1), node, Replacements::default())
                 .unwrap()
                 .unwrap();
         rollback_guard.file = File::options().write(true).open("/dev/full").unwrap();
@@ -305,9 +300,12 @@ mod tests {
     fn a_pipe_in_the_notes_place_does_not_hold_up_the_start() {
         let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
         let path = path_of(dir.path(), "shop", node);
-        rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
+        let moved = format!("{}{USER}{}", path.display(), rustix::process::geteuid().as_raw());
+        for path in [path, moved.into()] {
+            rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
+        }
         assert!(
-            RollbackGuard::open(dir.path(), shop(1), node, Replacements::default(), false)
+            RollbackGuard::open(dir.path(), shop(1), node, Replacements::default())
                 .unwrap()
                 .is_none()
         );
@@ -333,7 +331,7 @@ mod tests {
         let (dir, nodes) = (tempfile::tempdir().unwrap(), nodes());
         let mut membership = Membership::load(dir.path(), nodes[1].name).unwrap();
         let mut rollback_guard =
-            RollbackGuard::open(dir.path(), shop(1), &nodes[0], membership.known.clone(), true)
+            RollbackGuard::open(dir.path(), shop(1), &nodes[0], membership.known.clone())
                 .unwrap()
                 .unwrap();
         rollback_guard.keep(PROMISED).unwrap();

@@ -269,7 +269,7 @@ pub struct Membership {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
-    /// Whether a peer has taken this folder for the holder of its claim. Release 0.2.0 ignores and drops this.
+    /// Whether a peer has taken this folder for the holder of its claim. A folder of 0.2.0 lacks this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_been_heard: bool,
     #[serde(flatten)]

@@ -115,9 +115,9 @@ pub enum DiskState {
     /// It has none now, but a checkpoint or a compaction that is under way may find some.
     AwaitsRoom,
     Full,
-    /// It is full, but can still take the receipts of deletions. Since format 18.
+    /// It is full, but can still take the receipts of deletions.
     FullOfRows,
-    /// It has room, but these tenants have used their quota of it for receipts. Since format 18.
+    /// It has room, but these tenants have used their quota of it for receipts.
     FullForReceiptsOf(Vec<(Tenant, ReceiptUse)>),
 }
 

@@ -108,7 +108,7 @@ pub enum Tokens {
     Overruled { stamp: TableStamp, table: Bytes },
     /// Follows a reply, if the sender's copy has been checked against the catalog since it started.
     Checked(TableStamp),
-    /// From a replica that has promised format 18, with its time.
+    /// From a replica, with its time.
     WantLease(crate::Time),
     /// The reply of a sequencer whose copy has been checked, and which is in touch.
     Lease { held: TableStamp, asked_at: crate::Time },

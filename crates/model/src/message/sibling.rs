@@ -91,12 +91,12 @@ pub enum Sibling {
     },
     /// Like [`Sibling::Rows`], but some may be of later checkpoints than the ticket's.
     LaterRows(Rows),
-    /// Between the drivers of partition 0. No core sees it.
+    /// Asks for [`Retired::Have`]. This and the next pass between the drivers of partition 0, and no core sees them.
+    WantRetired,
     Retired(Retired),
 }
 
-/// About the copies of removed partitions' change logs. Not every build of format 18 can decode these, so a
-/// replica sends them only to a sibling that has sent one, or [`Sibling::WANT_RETIRED`].
+/// About the copies of removed partitions' change logs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Retired {
     /// Each copy that the sender has, and from where on it is whole.
@@ -111,11 +111,6 @@ pub enum Retired {
 pub struct RetiredLog {
     pub retirement: Retirement,
     pub partition: u16,
-}
-
-impl Sibling {
-    /// Asks for [`Retired::Have`]. A build that lacks that ignores the empty range.
-    pub const WANT_RETIRED: Sibling = Sibling::WantChanges(Position::MAX..Position::MAX);
 }
 
 /// The reply to [`Sibling::WantRows`], for its range up to `until`.

@@ -2,9 +2,7 @@
 
 use std::io;
 
-use lockstep_membership::joining::is_low;
 use lockstep_model::{LaneId, NodeId, Time, Zone};
-use lockstep_platform::membership::is_join;
 use lockstep_sequencer::{ConfigAnswer, Sequencer};
 
 use super::Transport;
@@ -50,16 +48,9 @@ impl Transport {
         members.into_iter().filter(|&it| it != me).for_each(|it| self.call_on(it));
     }
 
-    /// Makes the machines that have applied for a name call again, since a claim to it has become news. That claim
-    /// may have to be raised.
+    /// Makes the machines that have applied for a name call again, since a claim to it has become news.
     pub(super) fn dismiss_applicants(&mut self, now: Time, name: NodeId) {
         self.membership.applications.forget(name);
-        let news = self.membership.fence.replacement_of(name);
-        if let (NodeId::Replica(..), Some(claim)) =
-            (name, news.filter(|it| is_join(it) && is_low(it)))
-        {
-            self.membership.applications.add(claim.clone());
-        }
         let own =
             self.connections.iter().filter(|(_, it)| it.is_applicant && it.peer == Some(name));
         for key in own.map(|(key, _)| key).collect::<Vec<_>>() {

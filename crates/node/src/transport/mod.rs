@@ -224,10 +224,7 @@ impl Transport {
     /// Ends a turn: queues `messages`, and writes once to each connection that has something.
     pub fn send(&mut self, now: Time, messages: impl Iterator<Item = (NodeId, Message)>) {
         let gossip = self.gossip.as_mut().filter(|_| self.charter.is_some());
-        let gossip = gossip.map(|gossip| {
-            gossip.ask_for_leases();
-            gossip.speak(now)
-        });
+        let gossip = gossip.map(|gossip| gossip.speak(now));
         // Adding up the backlogs visits every peer, so it is done only in a turn that finds a long one.
         let mut total_bytes = None;
         for (to, message) in messages.chain(gossip.into_iter().flatten()) {

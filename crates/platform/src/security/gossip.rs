@@ -31,11 +31,6 @@ impl Gossip {
         Gossip { keyring, rules, tuning, seen: None }
     }
 
-    /// See [`gossip::Gossip::ask_for_leases`].
-    pub fn ask_for_leases(&mut self) {
-        self.rules.ask_for_leases();
-    }
-
     pub fn deadline(&self) -> Time {
         self.rules.deadline()
     }
