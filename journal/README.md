@@ -15,6 +15,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the trial of 0.2](trial-of-0.2.md) | a new operator's trial, from the documents alone |
 | [full fleet](full-fleet.md) | 10 GB on machines of one core, and then 600 of them |
 | [where the time goes](where-the-time-goes.md) | each stage and machine at Kestrel's peak, beside its limit |
+| [packed replicas](packed-replicas.md) | many replicas in one process, on as few threads as keep up |
 | [thirty machines](thirty-machines.md) | what the fleet showed, and which switches helped |
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
 | [lines of an export](export-lines.md) | carrying receipts and timers without breaking readers |

@@ -1,4 +1,4 @@
-//! `lockstep node`: runs one node, logging to standard error.
+//! `lockstep node`: runs one node or several replicas, logging to standard error.
 
 use std::{
     env,
@@ -12,13 +12,13 @@ use std::{
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use lockstep_model::NodeId;
-use lockstep_node::{Listen, NodeOptions, Protection, run_node};
+use lockstep_node::{Listen, NodeOptions, Process, Protection};
 use lockstep_platform::{Certs, ClusterFile, successor::Successor};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 use crate::{exit::Exit, memory};
 
-/// Run one node of a cluster
+/// Run one node of a cluster, or several replicas
 #[derive(clap::Args)]
 #[command(after_help = "\
 With an empty or old folder, the node catches up from its peers before it serves. The nodes of a
@@ -28,13 +28,14 @@ at once.
 
 Examples:
   lockstep node --dir /tmp/shop --name rep-0-1
+  lockstep node --dir /tmp/shop --name rep-0-1 --name rep-1-1
   lockstep node --cluster cluster.toml --dir /var/lib/lockstep --name seq-0-0")]
 pub struct Args {
     #[command(flatten)]
     home: Home,
-    /// seq-LANE-ZONE or rep-PARTITION-ZONE
-    #[arg(long)]
-    name: NodeId,
+    /// seq-LANE-ZONE or rep-PARTITION-ZONE. Repeat it to run several replicas in one process
+    #[arg(long = "name", value_name = "NAME", required = true)]
+    names: Vec<NodeId>,
     /// Let a sequencer vote without checking its disk against its peers
     ///
     /// The last resort when a majority has lost its disks. Try `lockstep recover` first. It does not
@@ -53,6 +54,9 @@ pub struct Args {
     /// For `up`: a resize is adding the node's partition or lane
     #[arg(long, hide = true)]
     joining: bool,
+    /// For `up --packed`: a replica stops once a resize has taken it out of the cluster file
+    #[arg(long, hide = true)]
+    while_listed: bool,
     /// For a node of `lockstep replace --adopt-log` that restarts by itself
     #[arg(long, hide = true)]
     adopt_log: bool,
@@ -83,7 +87,7 @@ pub struct Home {
     /// Listen here, such as on 0.0.0.0, and not on the addresses that others dial. Peers get the port after PORT
     #[arg(long, value_name = "IP[:PORT]")]
     listen: Option<Listen>,
-    /// This node's memory budget, at least 512 [default: `memory_mb` in the cluster file, or else
+    /// Each node's memory budget, at least 512 [default: `memory_mb` in the cluster file, or else
     /// 4096 for a replica and 8192 for a sequencer]
     #[arg(long, value_name = "MB")]
     memory_mb: Option<u64>,
@@ -134,6 +138,15 @@ impl Home {
     }
 
     pub fn serve(&self, file: &ClusterFile, options: &NodeOptions) -> anyhow::Result<Exit> {
+        self.serve_all(file, vec![options.clone()], false)
+    }
+
+    fn serve_all(
+        &self,
+        cluster: &ClusterFile,
+        nodes: Vec<NodeOptions>,
+        follows_file: bool,
+    ) -> anyhow::Result<Exit> {
         let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
         let log = tracing_subscriber::fmt()
             .with_env_filter(filter.from_env_lossy())
@@ -147,27 +160,30 @@ impl Home {
             LogFormat::Json => log.json().flatten_event(true).init(),
         }
 
-        memory::set_budget(file.settings_of(options.name).memory.budget_bytes);
-        match options.name {
+        memory::set_budget(cluster.settings_of(nodes[0].name).memory.budget_bytes);
+        match nodes[0].name {
             NodeId::Sequencer(..) => lockstep_platform::threads::prefer_short_slices(),
             NodeId::Replica(..) => memory::use_huge_pages(),
         }
-        match run_node(file, &self.cluster_path(), options)? {
-            Some(again) => Err(self.restart(&again)).context("cannot restart"),
-            None => Ok(Exit::Done),
+        let (cluster_path, prepare_thread) = (&self.cluster_path(), memory::prepare_core_thread);
+        match &(Process { cluster, cluster_path, nodes, follows_file, prepare_thread }.run()?)[..] {
+            [] => Ok(Exit::Done),
+            again => Err(self.restart(again, follows_file)).context("cannot restart"),
         }
     }
 
     /// Becomes a plain `lockstep node` under the same process id, so that no supervisor need notice. A
     /// successor runs this program again, unless the folder has been handed over.
-    fn restart(&self, options: &NodeOptions) -> io::Error {
-        let &NodeOptions { name, trust_disk, adopt_log, is_joining, .. } = options;
+    fn restart(&self, nodes: &[NodeOptions], follows_file: bool) -> io::Error {
+        // Only a node that is alone has any of these.
+        let NodeOptions { trust_disk, adopt_log, is_joining, .. } = nodes[0];
         // The program's file may have been replaced since the start.
         let successor = Successor::get().map(|it| it.program.clone());
         let program = successor.or(env::current_exe().ok()).filter(|it| it.exists());
         let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
         command.arg0(env::args_os().next().unwrap_or_default());
-        command.args(["node", "--dir"]).arg(&self.dir).args(["--name", &name.to_string()]);
+        command.args(["node", "--dir"]).arg(&self.dir);
+        command.args(nodes.iter().flat_map(|it| ["--name".into(), it.name.to_string()]));
         let Home { dir: _, cluster, certs, insecure, listen, memory_mb, log_format } = self;
         for (flag, value) in [
             ("--cluster", cluster.clone().map(OsString::from)),
@@ -180,6 +196,7 @@ impl Home {
         }
         command
             .args(insecure.then_some("--insecure"))
+            .args(follows_file.then_some("--while-listed"))
             .args(is_joining.then_some("--joining"))
             .args(adopt_log.then_some("--adopt-log"))
             .args(["--trust-disk", "--accept-data-loss"].into_iter().filter(|_| trust_disk))
@@ -188,15 +205,40 @@ impl Home {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    let Args { home, name, trust_disk, accept_data_loss, joining: is_joining, adopt_log, .. } =
-        args;
+    let Args { ref home, ref names, trust_disk, accept_data_loss, adopt_log, .. } = args;
     ensure!(
         accept_data_loss || !trust_disk,
         "--trust-disk skips every check of this disk, and can lose acknowledged writes. Try \
          `lockstep recover` first. If a majority has lost its disks, add --accept-data-loss"
     );
-    home.prepare_folder(name)?;
-    let file = home.cluster_file()?;
-    let options = NodeOptions { trust_disk, adopt_log, is_joining, ..home.options(name) };
-    home.serve(&file, &options)
+    if names.len() > 1 {
+        check_packing(&args)?;
+    }
+    names.iter().try_for_each(|&name| home.prepare_folder(name))?;
+    let is_joining = args.joining;
+    let options = |&name| NodeOptions { trust_disk, adopt_log, is_joining, ..home.options(name) };
+    home.serve_all(&home.cluster_file()?, names.iter().map(options).collect(), args.while_listed)
+}
+
+/// Refuses what cannot apply to several nodes at once.
+fn check_packing(
+    Args { home, names, trust_disk, joining, adopt_log, .. }: &Args,
+) -> anyhow::Result<()> {
+    ensure!(
+        !(trust_disk | joining | adopt_log),
+        "--trust-disk and the like vouch for one folder: run that replica by itself first"
+    );
+    ensure!(
+        home.listen.is_none_or(|it| !it.has_port()),
+        "each replica has ports of its own: give --listen only an address"
+    );
+    for (at, &name) in names.iter().enumerate() {
+        ensure!(
+            matches!(name, NodeId::Replica(..)),
+            "only replicas can share a process: run {name} by itself"
+        );
+        ensure!(!names[..at].contains(&name), "--name {name} is given twice");
+        crate::previous::refuse_packing(&home.options(name).folder)?;
+    }
+    Ok(())
 }

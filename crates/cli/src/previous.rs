@@ -4,7 +4,11 @@
 //! runs the nodes whose folders have that format, and the commands that must know the cluster's inner workings.
 
 use std::{
-    convert::Infallible, env, os::unix::process::CommandExt, path::PathBuf, process::Command,
+    convert::Infallible,
+    env,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::Command,
 };
 
 use anyhow::{Context, ensure};
@@ -23,6 +27,17 @@ pub fn program() -> anyhow::Result<PathBuf> {
         program.display()
     );
     Ok(program)
+}
+
+/// That program runs one node in each process.
+pub fn refuse_packing(folder: &Path) -> anyhow::Result<()> {
+    ensure!(
+        !lockstep_migrate::needs_previous_program(folder)?,
+        "{} has the previous release's format: run each replica in a process of its own until \
+         `lockstep upgrade finalise`",
+        folder.display()
+    );
+    Ok(())
 }
 
 /// Becomes that program, with the same arguments and the same process id.

@@ -38,6 +38,8 @@ pub struct Overview {
     pub builds: Builds,
     /// The longest artificial delay that any node puts on its peer links. Normally 0.
     pub link_delay_us: u64,
+    /// The same for the further delay between zones.
+    pub zone_delay_us: u64,
     pub traffic: Traffic,
     pub limit: String,
     pub hot_keys: Vec<HotKey>,
@@ -111,6 +113,7 @@ impl Overview {
         let hot_keys = lockstep_client::placement_of(cluster)
             .map_or(Vec::new(), |it| traffic::hot_keys(&it, &statuses));
 
+        let most = |name| statuses.iter().map(|it| counter(it, name)).max().unwrap_or(0);
         let mut overview = Overview {
             cluster: cluster.id.clone(),
             health: Health::Healthy,
@@ -119,11 +122,8 @@ impl Overview {
             nodes_serving: statuses.iter().filter(|status| status.serving).count(),
             epoch: statuses.iter().map(|status| status.epoch).max().unwrap_or(0),
             builds: Builds::of(&Vec::from_iter(reports.iter().chain(retired).chain(joining))),
-            link_delay_us: statuses
-                .iter()
-                .map(|it| counter(it, "link_delay_us"))
-                .max()
-                .unwrap_or(0),
+            link_delay_us: most("link_delay_us"),
+            zone_delay_us: most("zone_delay_us"),
             traffic: Traffic::of(statuses.iter().flat_map(|status| &status.load)),
             limit: limit(reports, &hot_keys),
             hot_keys,

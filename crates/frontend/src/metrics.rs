@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, fmt, time::SystemTime};
 
 use lockstep_model::stages::Stage;
+use lockstep_platform::usage;
 use lockstep_sequencer::ContendedSet;
 use prometheus_client::{
     collector::Collector,
@@ -15,7 +16,7 @@ use prometheus_client::{
 };
 
 use crate::Report;
-use crate::vitals::{self, Totals, WAIT_BOUNDS_MS};
+use crate::vitals::{Totals, WAIT_BOUNDS_MS};
 
 /// Those of a report's sizes that it has.
 const SIZES: &[(&str, &str)] = &[
@@ -161,7 +162,7 @@ impl fmt::Debug for Scrape {
 impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (report, page) = (&self.report, &mut Page(encoder));
-        let (cpu, resident) = (vitals::cpu_seconds(), vitals::resident_bytes());
+        let (cpu, resident) = (usage::node_cpu_seconds(), usage::node_resident_bytes());
         page.put("process_cpu_seconds", "User and system time", ConstCounter::new(cpu))?;
         page.put("process_resident_memory_bytes", "Resident memory", ConstGauge::new(resident))?;
         let started = self.started.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();

@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, Mutex, mpsc},
     time::{Duration, Instant},
 };
@@ -14,10 +14,9 @@ use std::{
 use lockstep_api as api;
 use lockstep_model::{Counters, Time, stages::StageTimes};
 use lockstep_sequencer::Answer;
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Report, stage_totals::StageTotals};
-use lockstep_platform::{reactor::Reactor, threads};
+use lockstep_platform::{reactor::Reactor, threads, usage};
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// Fine up to the 25 ms that checkout aims for. The last is the longest timeout.
@@ -66,6 +65,8 @@ pub struct Vitals {
     start: Start,
     load: api::Load,
     history: PastLoads,
+    /// Where `/proc` has the node's own thread, though another may run its turns.
+    thread: PathBuf,
     /// The time spent waiting for a core when the window began, and its share of the last one.
     starved: Duration,
     starved_percent: u64,
@@ -89,15 +90,17 @@ impl Vitals {
             time: reactor.now(),
             totals: totals.clone(),
             counters: Counters::default(),
-            cpu_seconds: cpu_seconds(),
+            cpu_seconds: usage::node_cpu_seconds(),
         };
-        let (load, starved) = (api::Load::default(), starved());
+        let thread = fs::canonicalize("/proc/thread-self").unwrap_or_default();
+        let (load, starved) = (api::Load::default(), starved(&thread));
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as f64;
         Vitals {
             totals,
             start,
             load,
             history: PastLoads::default(),
+            thread,
             starved,
             starved_percent: 0,
             cores,
@@ -139,7 +142,7 @@ impl Vitals {
             return;
         }
         self.totals.busy = reactor.busy();
-        let (new, counters, cpu_seconds) = (&self.totals, counters(), cpu_seconds());
+        let (new, counters, cpu_seconds) = (&self.totals, counters(), usage::node_cpu_seconds());
         let seconds = (now - start.time).as_secs_f64();
         let rates = counters.iter().zip(start.counters.iter()).filter(|(new, old)| new.1 > old.1);
         let ranges = (0..WAIT_BOUNDS_MS.len()).map(|range| api::WaitRange {
@@ -159,7 +162,7 @@ impl Vitals {
         };
         self.history.add(&self.load);
         self.start = Start { time: now, totals: new.clone(), counters, cpu_seconds };
-        let before = std::mem::replace(&mut self.starved, starved());
+        let before = std::mem::replace(&mut self.starved, starved(&self.thread));
         self.starved_percent =
             (self.starved.saturating_sub(before).as_secs_f64() * 100.0 / seconds) as u64;
         _ = self.disk.again.try_send(());
@@ -167,7 +170,8 @@ impl Vitals {
 
     pub fn add_to(&self, mut report: Report, reactor: &Reactor) -> Report {
         report.sizes.push(("starved_percent", self.starved_percent));
-        report.sizes.push(("cpu_percent", (self.load.cpu_cores / self.cores * 100.0) as u64));
+        let process_cores = self.load.cpu_cores * f64::from(usage::nodes());
+        report.sizes.push(("cpu_percent", (process_cores / self.cores * 100.0) as u64));
         if let Some((free, all)) = *self.disk.bytes.lock().unwrap() {
             report.sizes.extend([("disk_free_bytes", free), ("disk_size_bytes", all)]);
         }
@@ -202,22 +206,10 @@ impl DiskGauge {
     }
 }
 
-/// How long this thread has had work but no core. 0 where the kernel does not say.
-fn starved() -> Duration {
-    let times = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+/// How long a thread has had work but no core. 0 where the kernel does not say.
+fn starved(thread: &Path) -> Duration {
+    let times = fs::read_to_string(thread.join("schedstat")).unwrap_or_default();
     Duration::from_nanos(times.split(' ').nth(1).and_then(|field| field.parse().ok()).unwrap_or(0))
-}
-
-pub fn cpu_seconds() -> f64 {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
-}
-
-/// 0 where there is no `/proc`.
-pub fn resident_bytes() -> u64 {
-    let sizes = fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    let pages: u64 = sizes.split(' ').nth(1).and_then(|field| field.parse().ok()).unwrap_or(0);
-    pages * rustix::param::page_size() as u64
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@
 //! One *core thread* owns the protocol and the peers' sockets. Each turn it reads all that is
 //! ready, feeds the core, polls it once and writes. What could block or can be done elsewhere is on
 //! other threads, and crosses over in batches: the public API, the log's syncs, a replica's reads
-//! and checkpoints.
+//! and checkpoints. The replicas of a [`Process`] share their core threads.
 //!
 //! [`Sequencer`]: lockstep_sequencer::Sequencer
 //! [`Replica`]: lockstep_executor::Replica
@@ -24,6 +24,7 @@ mod listen;
 mod log_writer;
 mod memo_file;
 mod node;
+mod process;
 mod registrar;
 mod replica;
 mod retired_logs;
@@ -39,7 +40,8 @@ pub use handover::Handover;
 pub use listen::Listen;
 pub use node::{
     NodeError, NodeOptions, Protection, await_lane, check_node, claim_name, claimed_address,
-    make_founder, open_in_any_format, run_node,
+    make_founder, open_in_any_format,
 };
+pub use process::Process;
 #[cfg(fuzzing)]
 pub use transport::fuzz;

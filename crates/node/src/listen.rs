@@ -23,6 +23,12 @@ pub struct Listen {
     port: Option<u16>,
 }
 
+impl Listen {
+    pub fn has_port(self) -> bool {
+        self.port.is_some()
+    }
+}
+
 impl std::fmt::Display for Listen {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         match self.port {

@@ -23,9 +23,9 @@ use crate::{
     founding,
     handover::{Handover, hand_back, hand_over},
     listen::{Listen, await_names, listen, local_addresses},
+    process::Berth,
     registrar::RegistrarDriver,
     replica, sequencer,
-    stop_signals::StopSignals,
     transport::Transport,
 };
 use lockstep_frontend::{Commands, Frontend, History, LeaderHint, LogClock, Server, Shape};
@@ -123,7 +123,7 @@ pub enum NodeError {
     Folder(#[from] FolderError),
     #[error(transparent)]
     Fault(#[from] Fault),
-    /// Ends the node's core, with any era that it has heard of. [`run_node`] never returns this.
+    /// Ends the node's core, with any era that it has heard of. [`Process::run`](crate::Process::run) never returns this.
     #[error("the node must restart")]
     Restart(Option<Box<Era>>),
     /// The folder has no charter, and a peer runs the program of the next format. Nor does it return this.
@@ -141,6 +141,8 @@ pub enum NodeError {
         "{0} has the format before this version's: start its node with `lockstep node`, or use an empty folder"
     )]
     Previous(PathBuf),
+    #[error("these replicas have failed, as the log says: {}", .0.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", "))]
+    Failed(Vec<NodeId>),
     #[error("the operating system refused")]
     System(#[from] io::Error),
 }
@@ -166,17 +168,16 @@ pub struct Node {
     pub shape: Arc<Shape>,
 }
 
-/// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
-/// `tracing`. `cluster_path` is where the cluster file was read, and where a pin is awaited.
-///
-/// If it returns options, the caller must run the node again with those, in a new process.
-pub fn run_node(
+/// Runs a node until it is told to stop, or fails. If this returns options, the node must run again with those, in a
+/// new process.
+pub(crate) fn run_node(
     cluster: &ClusterFile,
     cluster_path: &Path,
     options: &NodeOptions,
+    berth: &Berth,
 ) -> Result<Option<NodeOptions>, NodeError> {
     folder_watch::await_volume(options);
-    match run_at_known_address(cluster, cluster_path, options) {
+    match run_at_known_address(cluster, cluster_path, options, berth) {
         Err(
             NodeError::UnknownNode(_)
             | NodeError::Listen { .. }
@@ -191,6 +192,7 @@ fn run_at_known_address(
     cluster: &ClusterFile,
     cluster_path: &Path,
     options: &NodeOptions,
+    berth: &Berth,
 ) -> Result<Option<NodeOptions>, NodeError> {
     let (name, started) = (options.name, Instant::now());
     let local = check_folder(cluster, options)?;
@@ -212,7 +214,7 @@ fn run_at_known_address(
     let founding = cluster.founding.filter(|&pin| !record.awaits_other_than(pin));
     let era = eras::Record::read(folder.path(), founding)?.era;
     let cluster = Arc::new(ClusterFile { era, founding, ..cluster.clone() });
-    let reactor = Reactor::new()?;
+    let reactor = Reactor::on(&berth.host)?;
     let commands = Commands::new(reactor.inbox());
     folder_watch::start(Arc::downgrade(&folder), commands.clone());
     let known = membership.known.clone();
@@ -250,9 +252,9 @@ fn run_at_known_address(
     let (leader_hint, log_clock) = (frontend.leader_hint.clone(), frontend.log_clock.clone());
     let (history, shape) = (frontend.history.clone(), frontend.shape.clone());
     let server = Server::start(api, started, frontend)?;
-    let signals = StopSignals::watch()?;
+    let signals = berth.signals()?;
     server.stop_on_signals()?;
-    if signals.has_come() {
+    if !berth.take(commands.clone()) || signals.has_come() {
         return Ok(None);
     }
 
@@ -350,7 +352,7 @@ pub fn make_founder(
     Ok(opened)
 }
 
-/// Whether [`run_node`] could have its ports and its folder now. Changes nothing.
+/// Whether [`Process::run`](crate::Process::run) could have its ports and its folder now. Changes nothing.
 pub fn check_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), NodeError> {
     protect(options, listen(&check_folder(cluster, options)?)?.each_ref()).map(drop)
 }
@@ -375,7 +377,7 @@ fn protect(
 }
 
 /// Makes the folder the home of its node, at the addresses in `node`, unless `announce` fails. The cluster hears
-/// of the claim from `announce`, or else once [`run_node`] is called with a [`NodeOptions::claim_lease`].
+/// of the claim from `announce`, or else once [`Process::run`](crate::Process::run) is called with a [`NodeOptions::claim_lease`].
 /// Any log in the folder is an earlier incarnation's from then on, and is not trusted.
 pub fn claim_name<E: From<NodeError>>(
     cluster: &ClusterFile,
@@ -513,9 +515,11 @@ mod tests {
         let (name, protection) = (cluster.nodes[0].name, Protection::Loopback);
         let options = NodeOptions::new(name, folder, protection);
 
-        let error = run_node(&cluster, &root.path().join(ClusterFile::NAME), &options)
-            .unwrap_err()
-            .to_string();
+        let (cluster_path, nodes) = (&root.path().join(ClusterFile::NAME), vec![options.clone()]);
+        let (follows_file, prepare_thread) = (false, || {});
+        let process =
+            crate::Process { cluster: &cluster, cluster_path, nodes, follows_file, prepare_thread };
+        let error = process.run().unwrap_err().to_string();
         assert!(error.starts_with(&format!("{} is in use", cluster.nodes[0].api)), "{error}");
         assert!(!options.folder.exists());
     }

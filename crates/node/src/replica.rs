@@ -1,17 +1,17 @@
 //! The event loop of a replica.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 
 use lockstep_api::{SlotMeasures, node_evidence::Role};
 use lockstep_executor::{
     Effects, Hashes, Job, NoHash, Replica, Status, Urgency, query::QueryId, slot_of_entry,
 };
 use lockstep_model::{
-    Epoch,
+    Epoch, Time,
     message::{Consensus, Message},
     store::{Fault, StateStore},
 };
-use lockstep_platform::threads;
+use lockstep_platform::{reactor::Reactor, threads};
 use lockstep_procedure::{Compilation, Sandbox};
 use lockstep_storage::TableStore;
 use tokio::sync::oneshot;
@@ -119,9 +119,9 @@ fn run_core(
 
     let sandbox = Sandbox::with_cache(settings.memory.module_bytes);
     let sandbox = Box::new(sandbox.with_compiler(settings.memory.machine_code_bytes, compile));
-    let mut deadline = reactor.now();
+    let began = reactor.now();
     let mut core =
-        Replica::new(*name, topology, settings, sandbox, lockstep_platform::entropy(), deadline);
+        Replica::new(*name, topology, settings, sandbox, lockstep_platform::entropy(), began);
     last_fault.inspect(|fault| core.recover_from(fault));
     let mut memo_file = MemoFile::open(&folder.data_dir());
     core.recall(memo_file.stored().clone());
@@ -130,17 +130,16 @@ fn run_core(
     let mut doubted = Doubted::find(folder)?;
     let (mut queries, mut askers) = (0, BTreeMap::new());
     let mut drain = Drain::of_replica();
-    loop {
-        let now = transport.receive(reactor, deadline, |now, from, message| {
-            match (message, &mut registrar) {
-                (Message::Consensus(log, Consensus::Registry(message)), Some(registrar)) => {
-                    registrar.receive(from, log, message)
-                }
-                (Message::Sibling(message), _) if RefillDriver::is_for_it(&message) => {
-                    refill.receive(from, message)
-                }
-                (message, _) => core.receive(now, from, message),
+    // Gives the next deadline, or `None` if the replica stops.
+    let mut turn = |reactor: &Reactor, now| -> Result<Option<Time>, NodeError> {
+        transport.deliver(reactor, now, |now, from, message| match (message, &mut registrar) {
+            (Message::Consensus(log, Consensus::Registry(message)), Some(registrar)) => {
+                registrar.receive(from, log, message)
             }
+            (Message::Sibling(message), _) if RefillDriver::is_for_it(&message) => {
+                refill.receive(from, message)
+            }
+            (message, _) => core.receive(now, from, message),
         })?;
         for done in finished.take() {
             core.finished(now, done?);
@@ -215,10 +214,10 @@ fn run_core(
                     core.drain();
                     drain.begin(now);
                 }
-                Command::Stop => return Ok(()),
+                Command::Stop => return Ok(None),
             }
         }
-        deadline = core.poll(now, &mut effects)?;
+        let mut deadline = core.poll(now, &mut effects)?;
         core.config().inspect(|(_, config)| uploader.follow(config));
         if let Some(registrar) = &mut registrar {
             registrar.poll(now, &mut effects.messages, &mut deadline);
@@ -245,10 +244,13 @@ fn run_core(
             let Status { serving, complete, checkpointed, .. } = core.status(now);
             Progress { serving, reached: complete.next().0, durable: checkpointed.0 }
         });
-        if drain.is_over(now, core.is_drained(), &mut deadline) {
-            return Ok(());
-        }
-    }
+        let is_over = drain.is_over(now, core.is_drained(), &mut deadline);
+        Ok((!is_over).then(|| deadline.min(transport.deadline())))
+    };
+    reactor.lend(began, |reactor, now| match turn(reactor, now) {
+        Ok(Some(deadline)) => ControlFlow::Continue(deadline),
+        result => ControlFlow::Break(result.map(drop)),
+    })
 }
 
 fn measure_slots(

@@ -69,6 +69,8 @@ pub struct Overrides {
     pub disks_never_restored: Option<bool>,
     /// For experiments: an artificial one-way delay on every link between two nodes.
     pub link_delay_us: Option<u64>,
+    /// For experiments: a further one on every link between two zones.
+    pub zone_delay_us: Option<u64>,
 }
 
 impl Overrides {
@@ -82,8 +84,10 @@ impl Overrides {
         u32::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer")).into()
     }
 
-    pub fn link_delay(&self) -> Option<Duration> {
-        self.link_delay_us.filter(|&micros| micros > 0).map(Duration::from_micros)
+    /// The artificial delays within a zone and between zones, unless there is none.
+    pub fn link_delays(&self) -> Option<[Duration; 2]> {
+        let [all, further] = [self.link_delay_us, self.zone_delay_us].map(|it| it.unwrap_or(0));
+        (all + further > 0).then_some([all, all + further].map(Duration::from_micros))
     }
 
     fn sequencer_memory(&self) -> Memory {
@@ -376,6 +380,7 @@ impl ClusterFile {
         within("`epoch_interval_ms`", overrides.epoch_interval_ms, 1..=1000)?;
         within("`election_timeout_ms`", overrides.election_timeout_ms, 10..=60_000)?;
         within("`link_delay_us`", overrides.link_delay_us, 0..=Overrides::MAX_LINK_DELAY_US)?;
+        within("`zone_delay_us`", overrides.zone_delay_us, 0..=Overrides::MAX_LINK_DELAY_US)?;
         overrides.check_memory(self.most_partitions())?;
         Tuning::derive(&self.settings()).map_err(|broken| broken.to_string())?;
         within("`checkpoint_interval_s`", overrides.checkpoint_interval_s, 1..=3600)?;

@@ -10,6 +10,7 @@ pub mod reactor;
 pub mod security;
 pub mod successor;
 pub mod threads;
+pub mod usage;
 
 pub use build_name::build_name;
 pub use children::die_with_parent;

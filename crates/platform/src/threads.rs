@@ -10,20 +10,26 @@ use std::{
 
 thread_local!(static IS_EXPENDABLE: Cell<bool> = const { Cell::new(false) });
 
+/// The thread logs in the name of the caller's node.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
-    let guarded =
-        || panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| process::abort());
+    let span = tracing::Span::current();
+    let guarded = move || span.in_scope(|| abort_on_panic(work));
     thread::Builder::new()
         .name(name.into())
         .spawn(guarded)
         .expect("the system has a thread to spare")
 }
 
+pub(crate) fn abort_on_panic(work: impl FnOnce()) {
+    panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| process::abort());
+}
+
 /// For work that shares no state and that nothing waits for. The node goes on if it panics, or cannot start.
 pub fn spawn_expendable(name: &str, work: impl FnOnce() + Send + 'static) {
-    _ = thread::Builder::new().name(name.into()).spawn(|| {
+    let span = tracing::Span::current();
+    _ = thread::Builder::new().name(name.into()).spawn(move || {
         become_expendable();
-        work();
+        span.in_scope(work);
     });
 }
 

@@ -31,9 +31,8 @@ use std::{
 };
 
 use huge_pages::HugePages;
-use lockstep_frontend::resident_bytes;
+use lockstep_platform::usage::{self, process_resident_bytes as resident_bytes};
 use mimalloc::MiMalloc;
-use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: BySize = BySize;
@@ -68,7 +67,7 @@ const HUGE_PAGES_BUSY_DIVISOR: u32 = 4;
 
 thread_local!(static HAS_MEDIUM_PAGES: Cell<bool> = const { Cell::new(false) });
 
-/// Only a node has a budget.
+/// That of each of the process's nodes. Other commands have none.
 static BUDGET_BYTES: OnceLock<u64> = OnceLock::new();
 
 static WANTS_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
@@ -154,10 +153,14 @@ pub fn tune() {
     thread.spawn(return_freed).expect("the system has a thread to spare");
 }
 
-/// To be called on the core's thread.
+/// The budget of each node that the process runs.
 pub fn set_budget(bytes: usize) {
-    HAS_MEDIUM_PAGES.set(bytes >= MIN_ROOMY_BUDGET_BYTES);
-    BUDGET_BYTES.set(bytes as u64).expect("a process runs one node");
+    BUDGET_BYTES.set(bytes as u64).expect("a process starts its nodes once");
+}
+
+/// To be called on each node's own thread, once the budget is set.
+pub fn prepare_core_thread() {
+    HAS_MEDIUM_PAGES.set(BUDGET_BYTES.get() >= Some(&(MIN_ROOMY_BUDGET_BYTES as u64)));
 }
 
 /// For a process that touches much memory at random. See [`huge_pages`].
@@ -174,7 +177,8 @@ fn return_freed() {
         // What is resident just after a collection is in use, so only growth can be worth another.
         let (mut period, in_use_bytes) = (Period::begin(), resident_bytes());
         while period.began.elapsed() < interval || period.restart_if_busy(BUSY_DIVISOR) {
-            let (budget, resident) = (*BUDGET_BYTES.get().unwrap_or(&u64::MAX), resident_bytes());
+            let budget = BUDGET_BYTES.get().map_or(u64::MAX, |it| it * u64::from(usage::nodes()));
+            let resident = resident_bytes();
             let roomy_bytes = budget.saturating_sub((budget / 4).max(MIN_HEADROOM_BYTES));
             if resident > roomy_bytes.max(in_use_bytes + budget / 32) {
                 break;
@@ -199,8 +203,7 @@ struct Period {
 
 impl Period {
     fn begin() -> Period {
-        let cpu_before = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-        Period { began: Instant::now(), cpu_before }
+        Period { began: Instant::now(), cpu_before: usage::process_cpu() }
     }
 
     /// Says whether the process has been busy since the period began.

@@ -107,8 +107,14 @@ impl Stored {
 }
 
 /// Said by `up` and `status` while the links are delayed, so that the delay is not forgotten.
-pub fn delay_warning(link_delay_us: u64) -> String {
-    format!("every peer link is delayed by {} ms each way", link_delay_us as f64 / 1000.0)
+pub fn delay_warning(link_delay_us: u64, zone_delay_us: u64) -> Option<String> {
+    let [all, far] = [link_delay_us, link_delay_us + zone_delay_us].map(|it| it as f64 / 1000.0);
+    Some(match (link_delay_us, zone_delay_us) {
+        (0, 0) => return None,
+        (_, 0) => format!("every peer link is delayed by {all} ms each way"),
+        (0, _) => format!("links between zones are delayed by {far} ms each way"),
+        _ => format!("peer links are delayed by {all} ms each way, and by {far} ms between zones"),
+    })
 }
 
 fn to_json(NodeReport { node, status }: &NodeReport) -> Value {

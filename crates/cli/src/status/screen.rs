@@ -22,10 +22,8 @@ pub fn screen(overview: &Overview) -> Vec<String> {
     };
     let leader = overview.epoch_log.leader().map_or("nobody", |leader| &leader.name);
     // The delay is not a note, because it would push one that needs action off the screen.
-    let delay = match overview.link_delay_us {
-        0 => String::new(),
-        micros => format!("; {}", super::delay_warning(micros)),
-    };
+    let delay = super::delay_warning(overview.link_delay_us, overview.zone_delay_us);
+    let delay = delay.map_or(String::new(), |warning| format!("; {warning}"));
     let retired = match overview.registrars.retired.len() {
         0 => String::new(),
         count => format!(", beside {count} retired registrars"),

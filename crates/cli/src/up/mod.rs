@@ -1,4 +1,4 @@
-//! `lockstep up`: a whole cluster on this machine, each node in a process of its own.
+//! `lockstep up`: a whole cluster on this machine, by default with each node in a process of its own.
 //!
 //! It is a launcher and not a supervisor. A node that dies stays dead, so that whoever killed it can
 //! watch the others cope, and bring it back with `lockstep node`.
@@ -24,7 +24,7 @@ use clap::value_parser;
 use futures::future::join_all;
 use lockstep_client::{Client, Credentials, Error, Options};
 use lockstep_membership::founding::Founding;
-use lockstep_model::{NodeId, text};
+use lockstep_model::{NodeId, Topology, Zone, text};
 use lockstep_platform::{Certs, ClusterFile, Overrides};
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -34,7 +34,11 @@ use tokio::{
 
 pub use self::prepare::lock;
 pub use self::prepare::{runs_in, with_nodes};
-use self::{front_door::Targets, prepare::Prepared, processes::Processes};
+use self::{
+    front_door::Targets,
+    prepare::Prepared,
+    processes::{Ended, Processes},
+};
 use crate::{
     exit::Exit,
     init::{self, Progress},
@@ -51,7 +55,7 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(15);
 #[command(after_help = "\
 Prints a line that begins `ready` once every node serves, and stops them all on Ctrl-C or SIGTERM.
 A node that dies is reported, not restarted. Logs are in DIR/logs. A restart keeps the earlier flags,
-except --delay-ms.
+except --packed and the delays.
 
 Examples:
   lockstep up --dir /tmp/shop --partitions 8
@@ -75,6 +79,12 @@ pub struct Args {
     /// Delay every message between nodes by D ms each way, such as 0.5 or 3. A restart does not keep it
     #[arg(long = "delay-ms", value_name = "D", value_parser = millis_as_micros)]
     link_delay_us: Option<u64>,
+    /// Delay messages between zones by a further MS each way, and none within a zone. A restart does not keep it
+    #[arg(long = "zone-delay-ms", value_name = "MS", value_parser = millis_as_micros)]
+    zone_delay_us: Option<u64>,
+    /// Give the replicas of each lane and zone one process. A restart does not keep it
+    #[arg(long, conflicts_with = "demo")]
+    packed: bool,
 }
 
 fn millis_as_micros(text: &str) -> Result<u64, String> {
@@ -107,14 +117,13 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
 
     let mut processes = Processes::new(&args.dir);
     let life = async {
-        start(&file, &args.dir, certs.as_ref(), &mut processes).await?;
+        start(&file, &args, certs.as_ref(), &mut processes).await?;
         say(format_args!(
             "ready at {endpoint}: {sequencers} sequencers and {replicas} replicas, logs in {}, console at {console}",
             processes.logs().display()
         ));
-        if let Some(delay) = file.settings.link_delay() {
-            note(crate::status::delay_warning(delay.as_micros() as u64));
-        }
+        let [link, zone] = [args.link_delay_us, args.zone_delay_us].map(|it| it.unwrap_or(0));
+        crate::status::delay_warning(link, zone).into_iter().for_each(note);
         if let Some(certs) = &certs {
             note(format_args!(
                 "it is secure. To be its admin:\n  {}",
@@ -138,16 +147,27 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
 /// Starts every node, founds a new cluster, and waits until each node has been seen serving.
 async fn start(
     file: &ClusterFile,
-    dir: &Path,
+    Args { dir, packed, .. }: &Args,
     certs: Option<&Certs>,
     processes: &mut Processes,
 ) -> anyhow::Result<()> {
     let bar = progress("starting nodes", Some(file.nodes.len()));
-    for node in &file.nodes {
-        processes.start(node.name)?;
+    let names = Vec::from_iter(file.nodes.iter().map(|node| node.name));
+    let lanes =
+        names.iter().filter(|it| matches!(it, NodeId::Sequencer(..))).count() / Zone::ALL.len();
+    let topology = Topology { lanes: lanes as u16, ..file.topology() };
+    let mut packs = BTreeMap::<_, Vec<_>>::new();
+    for name in names {
+        match name {
+            NodeId::Replica(partition, zone) if *packed => {
+                packs.entry((topology.dispatcher_of(partition), zone)).or_default().push(name);
+            }
+            _ => processes.start(name)?,
+        }
         bar.inc(1);
         tokio::task::yield_now().await;
     }
+    packs.into_iter().try_for_each(|(place, names)| processes.start_packed(place, names))?;
 
     bar.set_message("nodes serving");
     let mut waiting: Vec<_> = file.nodes.iter().collect();
@@ -175,8 +195,8 @@ async fn start(
         waiting.retain(|node| {
             !serving.contains_key(&node.name) && active.is_none_or(|it| it.1.contains(node.name))
         });
-        if let Some((node, status)) = processes.reap().first() {
-            bail!("{node} ended while starting ({status}). {}", last_words(processes, *node));
+        if let Some(Ended { names, status, log }) = processes.reap().first() {
+            bail!("{names} ended while starting ({status}). {}", last_words(log));
         }
     }
     Ok(())
@@ -224,8 +244,8 @@ async fn look_after(
     let (mut nodes, mut added) = (file.nodes.clone(), BTreeSet::new());
     let (mut removed, mut next_removal) = (BTreeSet::new(), Instant::now());
     loop {
-        for (node, status) in processes.reap() {
-            note(format_args!("{node} ended ({status}); `lockstep node` restarts it"));
+        for Ended { names, status, .. } in processes.reap() {
+            note(format_args!("{names} ended ({status}); `lockstep node` restarts it"));
         }
         let latest = fs::read(&path).ok();
         if latest != text
@@ -261,9 +281,8 @@ async fn look_after(
     }
 }
 
-fn last_words(processes: &Processes, node: NodeId) -> String {
-    let path = processes.log_of(node);
-    let log = fs::read_to_string(&path).unwrap_or_default();
+fn last_words(path: &Path) -> String {
+    let log = fs::read_to_string(path).unwrap_or_default();
     let lines: Vec<_> = log.lines().collect();
     format!("The end of {}:\n{}", path.display(), lines[lines.len().saturating_sub(5)..].join("\n"))
 }

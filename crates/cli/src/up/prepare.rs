@@ -41,7 +41,9 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     let existing = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
     for node in existing.iter().flat_map(|file| &file.nodes) {
         crate::migrate::refuse_old(dir, node.name, "")?;
-        if lockstep_migrate::needs_previous_program(&options(dir, node.name).folder)? {
+        if args.packed {
+            crate::previous::refuse_packing(&options(dir, node.name).folder)?;
+        } else if lockstep_migrate::needs_previous_program(&options(dir, node.name).folder)? {
             crate::previous::program()?;
         }
     }
@@ -184,6 +186,7 @@ fn lay_out(
     }
     args.shape.tune(&mut file)?;
     file.settings.link_delay_us = args.link_delay_us;
+    file.settings.zone_delay_us = args.zone_delay_us;
     Ok((file, port))
 }
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Context;
-use lockstep_model::NodeId;
+use lockstep_model::{LaneId, NodeId, Zone};
 use rustix::process::{Pid, Signal, kill_process};
 
 /// How long nodes get to end by themselves. Killing them is safe, only less polite.
@@ -22,7 +22,19 @@ const GRACE: Duration = Duration::from_secs(3);
 pub struct Processes {
     dir: PathBuf,
     /// Not yet reaped, so their ids cannot have passed to other processes.
-    running: Vec<(NodeId, Child)>,
+    running: Vec<Process>,
+}
+
+struct Process {
+    nodes: Vec<NodeId>,
+    log: PathBuf,
+    child: Child,
+}
+
+pub struct Ended {
+    pub names: String,
+    pub status: ExitStatus,
+    pub log: PathBuf,
 }
 
 impl Processes {
@@ -35,37 +47,43 @@ impl Processes {
         self.dir.join("logs")
     }
 
-    pub fn log_of(&self, node: NodeId) -> PathBuf {
-        self.logs().join(format!("{node}.log"))
-    }
-
     pub fn start(&mut self, node: NodeId) -> anyhow::Result<()> {
-        self.start_with(node, &[])
+        self.start_with(&node.to_string(), vec![node], &[])
     }
 
-    /// For a replica that a resize has added.
+    pub fn start_packed(
+        &mut self,
+        (lane, zone): (LaneId, Zone),
+        replicas: Vec<NodeId>,
+    ) -> anyhow::Result<()> {
+        self.start_with(&format!("packed-{lane}-{zone}"), replicas, &["--while-listed"])
+    }
+
+    /// For a node that a resize has added. It gets a process of its own, so that no other need restart.
     pub fn add(&mut self, node: NodeId) -> anyhow::Result<()> {
-        self.start_with(node, &["--joining"])
+        self.start_with(&node.to_string(), vec![node], &["--joining"])
     }
 
-    /// For a replica that a resize has removed, which has nothing to keep.
+    /// For a node that a resize has removed, which has nothing to keep. A process that has others stops it by itself.
     pub fn remove(&mut self, node: NodeId) {
-        for (_, mut child) in self.running.extract_if(.., |(running, _)| *running == node) {
+        self.running.iter_mut().for_each(|it| it.nodes.retain(|&running| running != node));
+        for Process { mut child, .. } in self.running.extract_if(.., |it| it.nodes.is_empty()) {
             _ = child.kill().and_then(|()| child.wait());
         }
     }
 
-    fn start_with(&mut self, node: NodeId, flags: &[&str]) -> anyhow::Result<()> {
+    fn start_with(&mut self, name: &str, nodes: Vec<NodeId>, flags: &[&str]) -> anyhow::Result<()> {
+        let log = self.logs().join(format!("{name}.log"));
         let spawn = || {
             // Logs may name keys.
             fs::DirBuilder::new().recursive(true).mode(0o700).create(self.logs())?;
-            let log = File::options().create(true).append(true).open(self.log_of(node))?;
+            let log = File::options().create(true).append(true).open(&log)?;
             let mut command = Command::new(env::current_exe()?);
             lockstep_platform::die_with_parent(&mut command);
             command
                 .args(["node", "--dir"])
                 .arg(&self.dir)
-                .args(["--name", &node.to_string()])
+                .args(nodes.iter().flat_map(|it| ["--name".into(), it.to_string()]))
                 .args(flags)
                 .env_remove("LOCKSTEP_TOKEN")
                 .stdin(Stdio::null())
@@ -73,29 +91,31 @@ impl Processes {
                 .stderr(log)
                 .spawn()
         };
-        let child = spawn().with_context(|| format!("cannot start {node}"))?;
-        self.running.push((node, child));
+        let child = spawn().with_context(|| format!("cannot start {name}"))?;
+        self.running.push(Process { nodes, log, child });
         Ok(())
     }
 
-    /// The nodes that have ended since the last call.
-    pub fn reap(&mut self) -> Vec<(NodeId, ExitStatus)> {
+    /// The processes that have ended since the last call.
+    pub fn reap(&mut self) -> Vec<Ended> {
         let mut ended = Vec::new();
-        self.running.retain_mut(|(node, child)| {
+        self.running.retain_mut(|Process { nodes, log, child }| {
             let status = child.try_wait().expect("only we wait for our children");
-            ended.extend(status.map(|status| (*node, status)));
+            ended.extend(status.map(|status| {
+                let names = Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ");
+                Ended { names, status, log: log.clone() }
+            }));
             status.is_none()
         });
         ended
     }
 
     pub fn pid_of(&self, node: NodeId) -> Option<Pid> {
-        let (_, child) = self.running.iter().find(|(running, _)| *running == node)?;
-        Some(Pid::from_child(child))
+        Some(Pid::from_child(&self.running.iter().find(|it| it.nodes.contains(&node))?.child))
     }
 
     fn signal(&self, signal: Signal) {
-        for (_, child) in &self.running {
+        for Process { child, .. } in &self.running {
             let _ = kill_process(Pid::from_child(child), signal);
         }
     }

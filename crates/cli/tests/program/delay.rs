@@ -31,3 +31,13 @@ fn a_delay_shows_in_the_stages_outlasts_a_restarted_node_and_ends_with_its_flag(
     assert!(!site.expect(0, "status").out.contains("delayed"));
     assert!(site.expect(2, "up --dir other --delay-ms 1001").err.contains("from 0 to 1000"));
 }
+
+#[test]
+fn a_delay_between_zones_shows_in_a_commit() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --port PORT --zone-delay-ms 10");
+    assert!(site.expect(0, "status").out.contains("links between zones are delayed by 10 ms"));
+    let report = site.json(0, "bench --players 2000 --rate 500 --warmup 0 --seconds 3");
+    let median = &report["stages"]["median"];
+    assert!(median["stage_ms"]["lane_commit"].as_f64().unwrap() >= 16.0, "{median:#}");
+}

@@ -29,6 +29,7 @@ mod migrating;
 mod mistakes;
 mod modes;
 mod monitoring;
+mod packed;
 mod ports;
 mod procedures;
 mod recovering;

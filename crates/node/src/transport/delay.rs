@@ -1,5 +1,5 @@
 //! An artificial one-way delay on every peer link, so that a cluster on one machine shows the
-//! defects that appear only when a message takes time. `lockstep up --delay-ms` turns it on.
+//! defects that appear only when a message takes time. `lockstep up --delay-ms` and `--zone-delay-ms` turn it on.
 //!
 //! The sender holds its bytes back. They stay in the connection's [`Outbox`], and a [`DelayLine`]
 //! only records how many of the newest may not be written yet. So the delay cannot reorder a
@@ -20,14 +20,15 @@ use super::{NEVER, Transport, frame::Outbox, link::LinkState};
 
 /// The delay of all of a node's links.
 pub struct Delay {
-    one_way: Duration,
+    /// Within the node's zone, and to another.
+    one_way: [Duration; 2],
     /// One moment on both clocks. The delay starts when a turn ends, and the transport is only told
     /// when the turn began.
     origin: (Time, Instant),
 }
 
 impl Delay {
-    pub fn new(one_way: Duration, reactor: &Reactor) -> Delay {
+    pub fn new(one_way: [Duration; 2], reactor: &Reactor) -> Delay {
         Delay { one_way, origin: (reactor.now(), Instant::now()) }
     }
 }
@@ -77,7 +78,8 @@ impl Transport {
             let LinkState { outbox, delayed: Some(line), .. } = &mut *connection.link.lock() else {
                 continue;
             };
-            if line.advance(now, one_way, outbox) {
+            let is_far = connection.peer.is_some_and(|peer| peer.zone() != self.me.zone());
+            if line.advance(now, one_way[usize::from(is_far)], outbox) {
                 self.to_write.push(key);
             }
             if let Some(&(due, _)) = line.turns.front() {

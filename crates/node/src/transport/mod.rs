@@ -28,7 +28,7 @@ mod tests;
 mod tls;
 mod writers;
 
-use std::{io, mem, os::fd::AsRawFd, sync::Arc, thread, time::Duration};
+use std::{io, mem, sync::Arc, thread, time::Duration};
 
 use connection::{Connection, Ended, Item};
 use delay::{Delay, DelayLine};
@@ -37,7 +37,7 @@ use hello::Hello;
 use lockstep_frontend::Traffic;
 use lockstep_membership::founding::Charter;
 use lockstep_model::{HashMap, NodeId, Time, message::Message};
-use mio::{Interest, Registry, Token, net::TcpListener, unix::SourceFd};
+use mio::net::TcpListener;
 use peer::{MAX_BACKOFF, Peer, peer_entry};
 use slab::Slab;
 use tls::Tls;
@@ -47,11 +47,11 @@ use crate::NodeError;
 use lockstep_platform::{
     ClusterFile,
     membership::{Lease, Membership, Replacement},
-    reactor::{self, Inbox, Reactor},
+    reactor::{self, Inbox, Reactor, Seat},
     security::{Gossip, LiveIdentity},
 };
 
-const LISTENER: Token = Token(usize::MAX - 1);
+const LISTENER: usize = reactor::WAKE - 1;
 const NEVER: Time = Time { micros: u64::MAX };
 /// A connection that has been silent this long gives way to one that speaks.
 const SILENCE: Duration = Duration::from_millis(200);
@@ -72,7 +72,7 @@ pub struct Transport {
     membership: Membership,
     /// From `lockstep replace`, by way of the API.
     pub announced: Arc<Inbox<(Replacement, Lease)>>,
-    registry: Registry,
+    seat: Seat,
     listener: TcpListener,
     connections: Slab<Connection>,
     peers: HashMap<NodeId, Peer>,
@@ -104,18 +104,18 @@ impl Transport {
         listener: std::net::TcpListener,
         reactor: &Reactor,
     ) -> io::Result<Transport> {
-        let mut listener = TcpListener::from_std(listener);
-        reactor.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let listener = TcpListener::from_std(listener);
+        reactor.seat().register(&listener, LISTENER)?;
         Ok(Transport {
             me,
             hello: Hello::new(&cluster, me),
             max_backlog_bytes: cluster.settings_of(me).memory.peer_bytes,
-            delay: cluster.settings.link_delay().map(|one_way| Delay::new(one_way, reactor)),
+            delay: cluster.settings.link_delays().map(|one_way| Delay::new(one_way, reactor)),
             release_at: NEVER,
             cluster,
             membership,
             announced: reactor.inbox(),
-            registry: reactor.registry().try_clone()?,
+            seat: reactor.seat().clone(),
             listener,
             connections: Slab::new(),
             peers: HashMap::default(),
@@ -165,27 +165,41 @@ impl Transport {
         &mut self,
         reactor: &mut Reactor,
         deadline: Time,
-        mut deliver: impl FnMut(Time, NodeId, Message),
+        deliver: impl FnMut(Time, NodeId, Message),
     ) -> Result<Time, NodeError> {
-        let deadline = if self.to_read.is_empty() { deadline } else { Time::default() };
+        let now = self.wait(reactor, deadline.min(self.deadline()))?;
+        self.deliver(reactor, now, deliver).map(|()| now)
+    }
+
+    /// When the next turn must begin, even if the reactor has no event.
+    pub fn deadline(&self) -> Time {
+        let read_at = if self.to_read.is_empty() { NEVER } else { Time::default() };
         let gossip = self.gossip.as_ref().filter(|_| self.charter.is_some());
-        let deadline = deadline.min(gossip.map_or(NEVER, Gossip::deadline));
-        let now = self.wait(reactor, deadline.min(self.chores_at).min(self.release_at))?;
+        read_at.min(gossip.map_or(NEVER, Gossip::deadline)).min(self.chores_at).min(self.release_at)
+    }
+
+    /// [`Transport::receive`] for a reactor that has waited already.
+    pub fn deliver(
+        &mut self,
+        reactor: &Reactor,
+        now: Time,
+        mut deliver: impl FnMut(Time, NodeId, Message),
+    ) -> Result<(), NodeError> {
         self.writers.note_load(now, || reactor.busy());
         // This thread may have been stalled since the API took them.
         let timely = self.announced.take().into_iter().filter(|(_, lease)| lease.holds());
         self.membership.fence.learn(timely.map(|(claim, _)| claim).collect());
         self.spread_news(now)?;
         let mut called = false;
-        for event in reactor.events().iter().filter(|event| event.token() != reactor::WAKE) {
-            called |= event.token() == LISTENER;
-            let key = event.token().0;
+        for event in reactor.events() {
+            let key = event.key;
+            called |= key == LISTENER;
             let Some(connection) = self.connections.get_mut(key) else { continue };
-            connection.closing |= event.is_read_closed() || event.is_error();
-            if event.is_readable() || connection.closing {
+            connection.closing |= event.is_closed;
+            if event.is_readable || connection.closing {
                 self.to_read.push(key);
             }
-            if event.is_writable() {
+            if event.is_writable {
                 connection.became_writable();
                 if connection.link.has_unsent() {
                     self.to_write.push(key);
@@ -200,7 +214,7 @@ impl Transport {
         if called {
             self.accept(now);
         }
-        Ok(now)
+        Ok(())
     }
 
     /// Helps the writers before it sleeps.
@@ -407,13 +421,7 @@ impl Transport {
         connection.has_tls = tls.is_some();
         connection.link.lock().tls = tls;
         connection.link.lock().delayed = self.delay.as_ref().map(|_| DelayLine::default());
-        let token = Token(self.connections.vacant_key());
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        self.registry.register(
-            &mut SourceFd(&connection.link.stream.as_raw_fd()),
-            token,
-            interest,
-        )?;
+        self.seat.register(&connection.link.stream, self.connections.vacant_key())?;
         self.chores_at = self.chores_at.min(connection.deadline().unwrap_or(NEVER));
         Ok(self.connections.insert(connection))
     }
@@ -444,7 +452,7 @@ impl Transport {
         let Connection { peer, remote, heard_at, is_probe, link, .. } =
             self.connections.remove(key);
         // A writer may keep the socket open for a moment, while another connection gets its key.
-        _ = self.registry.deregister(&mut SourceFd(&link.stream.as_raw_fd()));
+        self.seat.deregister(&link.stream);
         if is_probe {
             self.probe_ended(now, key);
         }

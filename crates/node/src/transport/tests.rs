@@ -457,7 +457,7 @@ fn a_node_that_was_refused_while_its_port_was_closed_is_taken_back() {
 
     first.listen(16).unwrap();
     a.transport.listener = TcpListener::from_std(first.into());
-    a.reactor.registry().register(&mut a.transport.listener, LISTENER, Interest::READABLE).unwrap();
+    a.reactor.seat().register(&a.transport.listener, LISTENER).unwrap();
     turn_until(&mut a, &mut b, |a, _| a.transport.traffic().rejection.is_none());
 }
 
