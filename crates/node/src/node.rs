@@ -231,6 +231,7 @@ fn run_at_known_address(
     frontend.retired_logs = Some(retired_logs.clone());
     frontend.announced = Some(transport.announced.clone());
     frontend.stamp = Some(folder.stamp());
+    berth.trunks.iter().for_each(|trunks| transport.share(trunks.clone()));
     transport.bid_farewell_with(Handover::read(folder.path()).ok().flatten());
     if let (Some(tls), Protection::Secure(certs)) = (tls, &options.protection) {
         if let Some(warning) = tls.expiry.warning(SystemTime::now()) {

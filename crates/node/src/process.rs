@@ -9,23 +9,22 @@ use std::{
     fs, io,
     path::Path,
     sync::{Arc, Mutex, OnceLock, mpsc},
-    thread,
     time::{Duration, Instant},
 };
 
 use lockstep_frontend::{Command, Commands};
 use lockstep_model::NodeId;
-use lockstep_platform::{ClusterFile, reactor::Host, usage};
+use lockstep_platform::{ClusterFile, reactor::Host, threads, usage};
 
-use crate::{NodeError, NodeOptions, node::run_node, stop_signals::StopSignals};
+use crate::{
+    NodeError, NodeOptions, node::run_node, stop_signals::StopSignals, transport::SharedTrunks,
+};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 /// The replicas hear of an era together. One that has not stored it by the restart would cause another.
 const RESTART_GRACE: Duration = Duration::from_millis(250);
 /// A replica's disk may hang, and to restart without waiting for it is safe.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
-/// As for a process's first thread.
-const STACK_BYTES: usize = 8 << 20;
 
 type Outcome = Result<Option<NodeOptions>, NodeError>;
 
@@ -45,6 +44,8 @@ pub struct Process<'a> {
 /// A node's place in its process.
 pub(crate) struct Berth {
     pub host: Arc<Host>,
+    /// `None` for a node that is alone.
+    pub trunks: Option<SharedTrunks>,
     signals: Arc<OnceLock<StopSignals>>,
     presence: Mutex<Presence>,
 }
@@ -67,20 +68,28 @@ impl Process<'_> {
     /// The caller must run the nodes that this returns again, in a new process.
     pub fn run(self) -> Result<Vec<NodeOptions>, NodeError> {
         let (host, signals) = (Host::new()?, Arc::<OnceLock<_>>::default());
-        let berth =
-            || Berth { host: host.clone(), signals: signals.clone(), presence: Mutex::default() };
+        let berth = |trunks| Berth {
+            trunks,
+            host: host.clone(),
+            signals: signals.clone(),
+            presence: Mutex::default(),
+        };
         if let ([only], false) = (&self.nodes[..], self.follows_file) {
             (self.prepare_thread)();
-            return run_node(self.cluster, self.cluster_path, only, &berth()).map(Vec::from_iter);
+            return run_node(self.cluster, self.cluster_path, only, &berth(None))
+                .map(Vec::from_iter);
         }
 
         let signals = watch(&signals)?;
         usage::share_between(self.nodes.len());
+        let is_packed = self.nodes.len() > 1;
+        let trunks =
+            is_packed.then(|| SharedTrunks::start(&host, self.prepare_thread)).transpose()?;
         let (ended, outcomes) = mpsc::channel();
         let mut running = BTreeMap::new();
         for options in &self.nodes {
-            let member = Member { options: options.clone(), berth: berth().into() };
-            self.start(&member, ended.clone())?;
+            let member = Member { options: options.clone(), berth: berth(trunks.clone()).into() };
+            self.start(&member, ended.clone());
             running.insert(options.name, member);
         }
         let supervisor =
@@ -88,7 +97,7 @@ impl Process<'_> {
         supervisor.run(self.follows_file.then_some(self.cluster_path), &outcomes, signals)
     }
 
-    fn start(&self, member: &Member, ended: mpsc::Sender<(NodeId, Outcome)>) -> io::Result<()> {
+    fn start(&self, member: &Member, ended: mpsc::Sender<(NodeId, Outcome)>) {
         let (cluster, path) = (self.cluster.clone(), self.cluster_path.to_owned());
         let (options, berth) = (member.options.clone(), member.berth.clone());
         let (name, prepare_thread) = (options.name, self.prepare_thread);
@@ -98,7 +107,7 @@ impl Process<'_> {
             let _span = tracing::error_span!("node", name = %name).entered();
             _ = ended.send((name, run_node(&cluster, &path, &options, &berth)));
         };
-        thread::Builder::new().name("core".into()).stack_size(STACK_BYTES).spawn(run).map(drop)
+        threads::spawn_loop("core", run);
     }
 }
 

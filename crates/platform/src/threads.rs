@@ -10,14 +10,23 @@ use std::{
 
 thread_local!(static IS_EXPENDABLE: Cell<bool> = const { Cell::new(false) });
 
+/// A core's turns may need as much as a process's first thread has.
+const LOOP_STACK_BYTES: usize = 8 << 20;
+
 /// The thread logs in the name of the caller's node.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+    spawn_as(thread::Builder::new().name(name.into()), work)
+}
+
+/// For a thread that waits in a shared [reactor](crate::reactor), and so may run any core's turns.
+pub fn spawn_loop(name: &str, work: impl FnOnce() + Send + 'static) {
+    spawn_as(thread::Builder::new().name(name.into()).stack_size(LOOP_STACK_BYTES), work);
+}
+
+fn spawn_as(builder: thread::Builder, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
     let span = tracing::Span::current();
     let guarded = move || span.in_scope(|| abort_on_panic(work));
-    thread::Builder::new()
-        .name(name.into())
-        .spawn(guarded)
-        .expect("the system has a thread to spare")
+    builder.spawn(guarded).expect("the system has a thread to spare")
 }
 
 pub(crate) fn abort_on_panic(work: impl FnOnce()) {

@@ -1,4 +1,4 @@
-//! One TCP connection to a peer: a hello, then frames of messages, in both directions. Every byte
+//! One connection to a peer: a hello, then frames of messages, in both directions. Every byte
 //! from a peer passes through this file. In a secure cluster all of it is inside TLS, and a hello
 //! counts only if it comes with the certificate of the node that it names.
 
@@ -16,28 +16,23 @@ use lockstep_membership::{
 use lockstep_model::{NodeId, Time, codec, era::Era, message::Message};
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
-use socket2::{SockRef, TcpKeepalive};
 
 use super::{
+    channel::Channel,
     farewell::{self, Farewell, Head},
     frame::{self, BadFrame, Partial},
     hello::{self, Hello},
-    link::Link,
+    link::{Link, Stream},
     tls::Tls,
 };
 use lockstep_platform::membership::{Greeting, Membership, Rejection, Replacement};
 
-/// Unacknowledged data ends a connection after this long. Left alone, TCP would back off for
-/// minutes, and a healed network would stay silent.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
-/// Probes only clear away idle connections, of which a large cluster has very many.
-const IDLE_BEFORE_PROBE: Duration = Duration::from_secs(10);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// A refused caller's connection stays open this long, so that it does not call again at once.
 pub const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 /// Reads in one turn, so that one fast sender cannot starve the core.
-const READS_PER_TURN: usize = 32;
+pub const READS_PER_TURN: usize = 32;
 
 /// What follows the hello.
 #[derive(Serialize, Deserialize)]
@@ -145,7 +140,10 @@ pub struct Connection {
     pub awaits_lane: bool,
     /// Whether the other side has a join's claim that no sequencer is known to have accepted.
     pub is_applicant: bool,
+    /// Whether this side has dialled the peer's address for it. That is never so of a channel.
     pub dialled: bool,
+    /// Whether it is a sequencer's caller whose first bytes have not been seen.
+    pub may_be_trunk: bool,
     pub heard_at: Option<Time>,
     /// Whether the other side has closed, so that a short read does not mean there is no more.
     pub closing: bool,
@@ -164,7 +162,8 @@ impl Connection {
         membership: &Membership,
         now: Time,
     ) -> io::Result<Connection> {
-        let fresh = Connection::accept(TcpStream::connect(remote)?, remote, now)?;
+        let fresh =
+            Connection::accept(Stream::of_socket(TcpStream::connect(remote)?)?, remote, now);
         let mut connection = Connection {
             peer: Some(peer),
             dialled: true,
@@ -179,13 +178,23 @@ impl Connection {
         Ok(connection)
     }
 
-    pub fn accept(stream: TcpStream, remote: SocketAddr, now: Time) -> io::Result<Connection> {
-        stream.set_nodelay(true)?;
-        let socket = SockRef::from(&stream);
-        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
-        let probes = TcpKeepalive::new().with_time(IDLE_BEFORE_PROBE);
-        socket.set_tcp_keepalive(&probes.with_interval(UNACKNOWLEDGED_TIMEOUT))?;
-        Ok(Connection {
+    /// This side speaks first, but sends only its hello until it has judged the other as it would a caller.
+    pub fn open(
+        channel: Channel,
+        peer: NodeId,
+        me: &Hello,
+        membership: &Membership,
+        now: Time,
+    ) -> Connection {
+        let remote = channel.trunk.remote;
+        let fresh = Connection::accept(Stream::Channel(channel), remote, now);
+        let mut connection = Connection { peer: Some(peer), stage: Stage::Dialling, ..fresh };
+        connection.say_hello(peer, me, membership);
+        connection
+    }
+
+    pub fn accept(stream: Stream, remote: SocketAddr, now: Time) -> Connection {
+        Connection {
             link: Arc::new(Link::new(stream)),
             has_tls: false,
             remote,
@@ -205,12 +214,13 @@ impl Connection {
             awaits_lane: false,
             is_applicant: false,
             dialled: false,
+            may_be_trunk: false,
             heard_at: None,
             closing: false,
             stage: Stage::AwaitingHello,
             opened_at: now,
             partial: Partial::default(),
-        })
+        }
     }
 
     fn say_hello(&mut self, to: NodeId, me: &Hello, membership: &Membership) {
@@ -235,6 +245,10 @@ impl Connection {
     /// Whether the other side's messages are delivered.
     pub fn is_heard(&self, membership: &Membership) -> bool {
         self.check == Check::Passed && self.verdict(membership) == Some(Verdict::Hear)
+    }
+
+    pub fn is_channel(&self) -> bool {
+        self.link.stream.channel().is_some()
     }
 
     pub fn is_greeted(&self) -> bool {
@@ -347,10 +361,11 @@ impl Connection {
             if self.link.lock().tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
                 return Err(Ended::Refused(format!("it is not {from}, by its certificate")));
             }
+            let has_said_hello = self.peer.is_some();
             if *self.peer.get_or_insert(from) != from {
                 return Err(Ended::Refused(format!("{from} answered at another node's address")));
             }
-            if !self.dialled {
+            if !has_said_hello {
                 self.is_probe = is_probe;
                 self.say_hello(from, me, membership);
             }

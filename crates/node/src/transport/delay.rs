@@ -8,30 +8,11 @@
 //!
 //! Unlike a real network, a sender that is killed or paused takes its delayed bytes with it.
 
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::Time;
-use lockstep_platform::reactor::Reactor;
 
 use super::{NEVER, Transport, frame::Outbox, link::LinkState};
-
-/// The delay of all of a node's links.
-pub struct Delay {
-    /// Within the node's zone, and to another.
-    one_way: [Duration; 2],
-    /// One moment on both clocks. The delay starts when a turn ends, and the transport is only told
-    /// when the turn began.
-    origin: (Time, Instant),
-}
-
-impl Delay {
-    pub fn new(one_way: [Duration; 2], reactor: &Reactor) -> Delay {
-        Delay { one_way, origin: (reactor.now(), Instant::now()) }
-    }
-}
 
 /// The bytes at the end of one outbox that are not due yet.
 #[derive(Default)]
@@ -71,21 +52,32 @@ impl Transport {
     /// Delays this turn's bytes, and arranges to write the bytes that are due. It must run before
     /// any connection is flushed.
     pub(super) fn delay_links(&mut self) {
-        let Some(Delay { one_way, origin }) = self.delay else { return };
-        let now = origin.0 + origin.1.elapsed();
+        let Some(one_way) = self.delays else { return };
+        // The delay starts when a turn ends.
+        let now = self.seat.now();
         self.release_at = NEVER;
         for (key, connection) in &self.connections {
-            let LinkState { outbox, delayed: Some(line), .. } = &mut *connection.link.lock() else {
-                continue;
-            };
             let is_far = connection.peer.is_some_and(|peer| peer.zone() != self.me.zone());
-            if line.advance(now, one_way[usize::from(is_far)], outbox) {
+            let one_way = one_way[usize::from(is_far)];
+            if let Some(channel) = connection.link.stream.channel() {
+                channel.trunk.lock().one_way = one_way;
+                continue;
+            }
+            let (has_released, due) = connection.link.lock().advance_delay(now, one_way);
+            if has_released {
                 self.to_write.push(key);
             }
-            if let Some(&(due, _)) = line.turns.front() {
-                self.release_at = self.release_at.min(due);
-            }
+            self.release_at = self.release_at.min(due);
         }
+    }
+}
+
+impl LinkState {
+    /// Returns whether any bytes fell due, and when the next will.
+    pub fn advance_delay(&mut self, now: Time, one_way: Duration) -> (bool, Time) {
+        let Some(line) = &mut self.delayed else { return (false, NEVER) };
+        let has_released = line.advance(now, one_way, &mut self.outbox);
+        (has_released, line.turns.front().map_or(NEVER, |&(due, _)| due))
     }
 }
 

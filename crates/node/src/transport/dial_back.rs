@@ -70,6 +70,7 @@ impl Transport {
         let process = |it: &Connection| it.greeting.as_ref().map(|greeting| greeting.process);
         self.connections.iter().any(|(_, it)| {
             !it.dialled
+                && !it.is_channel()
                 && it.is_heard(&self.membership)
                 && process(it) == process(&self.connections[key])
         })

@@ -76,7 +76,8 @@ pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], fragment_bytes: usiz
     _ = membership.settle(Default::default(), &CLUSTER.nodes);
     membership.greeted(&greeting, Meeting { was_dialled: true, is_claim_unconfirmed: false });
     let (stream, remote) = (SOCKET.try_clone().unwrap(), ([127, 0, 0, 1], 1).into());
-    let mut connection = Connection::accept(TcpStream::from_std(stream), remote, now).unwrap();
+    let mut connection =
+        Connection::accept(super::link::Stream::Socket(TcpStream::from_std(stream)), remote, now);
     let (mut partial, mut delivered) = (Partial::default(), 0);
     let mut deliver = |from, message: Message| {
         assert!(from != me && CLUSTER.topology().contains(from));

@@ -10,6 +10,7 @@
 //! is left of that part, so peers that have stopped reading never take all of it. A short backlog
 //! always takes another message, of any size, so a peer that keeps up loses nothing.
 
+mod channel;
 mod connection;
 mod delay;
 mod dial_back;
@@ -23,17 +24,20 @@ mod joining;
 mod link;
 mod news;
 mod peer;
+mod sharing;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod trunks;
 mod writers;
 
 use std::{io, mem, sync::Arc, thread, time::Duration};
 
 use connection::{Connection, Ended, Item};
-use delay::{Delay, DelayLine};
+use delay::DelayLine;
 use frame::Outbox;
 use hello::Hello;
+use link::Stream;
 use lockstep_frontend::Traffic;
 use lockstep_membership::founding::Charter;
 use lockstep_model::{HashMap, NodeId, Time, message::Message};
@@ -41,6 +45,8 @@ use mio::net::TcpListener;
 use peer::{MAX_BACKOFF, Peer, peer_entry};
 use slab::Slab;
 use tls::Tls;
+pub use trunks::SharedTrunks;
+use trunks::Trunks;
 use writers::Writers;
 
 use crate::NodeError;
@@ -82,7 +88,11 @@ pub struct Transport {
     writers: Writers,
     /// No dial is due and no connection overdue before this.
     chores_at: Time,
-    delay: Option<Delay>,
+    /// Those that packed processes have dialled to this node, and those of its own process.
+    trunks: Trunks,
+    shared_trunks: Option<SharedTrunks>,
+    /// The artificial delays within the node's zone, and to another.
+    delays: Option<[Duration; 2]>,
     /// No delayed bytes are due before this.
     release_at: Time,
     ask_at: Time,
@@ -110,7 +120,9 @@ impl Transport {
             me,
             hello: Hello::new(&cluster, me),
             max_backlog_bytes: cluster.settings_of(me).memory.peer_bytes,
-            delay: cluster.settings.link_delays().map(|one_way| Delay::new(one_way, reactor)),
+            trunks: Trunks::new(reactor.seat().clone()),
+            shared_trunks: None,
+            delays: cluster.settings.link_delays(),
             release_at: NEVER,
             cluster,
             membership,
@@ -185,13 +197,15 @@ impl Transport {
         now: Time,
         mut deliver: impl FnMut(Time, NodeId, Message),
     ) -> Result<(), NodeError> {
+        // The trunks tell their channels by events, which are wanted in this same turn.
+        let posted = self.trunks.read(reactor.events()).then(|| self.seat.take_events());
         self.writers.note_load(now, || reactor.busy());
         // This thread may have been stalled since the API took them.
         let timely = self.announced.take().into_iter().filter(|(_, lease)| lease.holds());
         self.membership.fence.learn(timely.map(|(claim, _)| claim).collect());
         self.spread_news(now)?;
         let mut called = false;
-        for event in reactor.events() {
+        for event in reactor.events().iter().chain(posted.iter().flatten()) {
             let key = event.key;
             called |= key == LISTENER;
             let Some(connection) = self.connections.get_mut(key) else { continue };
@@ -211,7 +225,7 @@ impl Transport {
         for key in mem::take(&mut self.to_read) {
             self.read(now, key, &mut deliver)?;
         }
-        if called {
+        if called || self.trunks.has_unaccepted() {
             self.accept(now);
         }
         Ok(())
@@ -258,6 +272,7 @@ impl Transport {
                 Some(added_bytes) => {
                     total_bytes = total_bytes.map(|bytes| bytes + added_bytes);
                     self.traffic.messages_sent += 1;
+                    let opens_frame = opens_frame && self.opens_trunk_frame(to);
                     self.traffic.sent_by_kind.count(kind, opens_frame);
                 }
                 None => self.traffic.messages_dropped += 1,
@@ -267,17 +282,31 @@ impl Transport {
         self.write(now);
         if now >= self.chores_at {
             self.do_chores(now);
+            self.write_trunks();
         }
+    }
+
+    fn write_trunks(&mut self) {
+        self.release_at = self.release_at.min(self.trunks.write(self.seat.now()));
     }
 
     /// Writes in the order of the messages, so that the core decides who hears first.
     fn write(&mut self, now: Time) {
         let mut keys = mem::take(&mut self.to_write);
+        let is_channel =
+            |key: &mut usize| self.connections.get(*key).is_some_and(Connection::is_channel);
+        let channels = Vec::from_iter(keys.extract_if(.., is_channel));
+        self.flush(now, channels);
+        self.write_trunks();
         if let writers @ 1.. = self.writers.wanted_for(keys.len()) {
             // The first frame leaves from here while the writers wake.
             let rest = keys.drain(1..).filter_map(|key| self.connections.get(key));
             self.writers.hand_over(rest.map(|connection| connection.link.clone()), writers);
         }
+        self.flush(now, keys);
+    }
+
+    fn flush(&mut self, now: Time, keys: Vec<usize>) {
         for key in keys {
             if let Some(Err(error)) = self.connections.get(key).map(|it| it.link.flush()) {
                 self.close(now, key, error.into());
@@ -288,7 +317,7 @@ impl Transport {
     /// Gives `queue` the outbox for messages to this peer. Arranges for the write, or for the dial.
     fn with_outbox<T>(&mut self, to: NodeId, queue: impl FnOnce(&mut Outbox) -> T) -> T {
         let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, to);
-        let Some(key) = peer.active else {
+        let Some(key) = peer.channel.or(peer.active) else {
             self.chores_at = self.chores_at.min(peer.dial_at);
             return queue(&mut peer.waiting);
         };
@@ -305,6 +334,9 @@ impl Transport {
         key: usize,
         deliver: &mut impl FnMut(Time, NodeId, Message),
     ) -> Result<(), NodeError> {
+        if !self.sort_caller(key) {
+            return Ok(());
+        }
         let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
         let was_greeted = connection.heard_at.is_some();
         let result = connection.read(
@@ -347,10 +379,16 @@ impl Transport {
             && is_heard
             && connection.heard_at == Some(now)
         {
+            let is_channel = connection.is_channel();
             if !was_greeted {
                 self.greeted(now, key, from);
             }
-            self.choose(now, key, from);
+            if is_channel {
+                self.choose_channel(key, from);
+            } else {
+                self.choose(now, key, from);
+                self.review_channel(now, key, from);
+            }
         }
         Ok(())
     }
@@ -360,6 +398,7 @@ impl Transport {
         let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, from);
         peer.backoff = Duration::ZERO;
         if !self.connections[key].dialled
+            && !self.connections[key].is_channel()
             && let Some(abandoned) = peer.accepted.replace(key)
         {
             self.close(now, abandoned, io::Error::other("the peer dialled again").into());
@@ -386,11 +425,15 @@ impl Transport {
             return;
         }
         for _ in 0..ACCEPTS_PER_TURN {
-            let accepted = self.listener.accept().and_then(|(stream, remote)| {
-                self.register(Connection::accept(stream, remote, now)?)
+            let had_channel = self.accept_channel(now);
+            let accepted = self.listener.accept().and_then(|(socket, remote)| {
+                let mut caller = Connection::accept(Stream::of_socket(socket)?, remote, now);
+                caller.may_be_trunk = matches!(self.me, NodeId::Sequencer(..));
+                self.register(caller)
             });
             match accepted {
                 Ok(_) => self.limit_strangers(now),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock && had_channel => {}
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
                 Err(error) => {
                     // The listener will not announce the remaining callers again.
@@ -420,8 +463,9 @@ impl Transport {
         };
         connection.has_tls = tls.is_some();
         connection.link.lock().tls = tls;
-        connection.link.lock().delayed = self.delay.as_ref().map(|_| DelayLine::default());
-        self.seat.register(&connection.link.stream, self.connections.vacant_key())?;
+        let is_delayed = self.delays.is_some() && !connection.is_channel();
+        connection.link.lock().delayed = is_delayed.then(DelayLine::default);
+        connection.link.stream.register(&self.seat, self.connections.vacant_key())?;
         self.chores_at = self.chores_at.min(connection.deadline().unwrap_or(NEVER));
         Ok(self.connections.insert(connection))
     }
@@ -452,7 +496,7 @@ impl Transport {
         let Connection { peer, remote, heard_at, is_probe, link, .. } =
             self.connections.remove(key);
         // A writer may keep the socket open for a moment, while another connection gets its key.
-        self.seat.deregister(&link.stream);
+        link.stream.deregister(&self.seat);
         if is_probe {
             self.probe_ended(now, key);
         }
@@ -469,7 +513,10 @@ impl Transport {
         let Some(name) = peer else { return };
         let Some(peer) = self.peers.get_mut(&name) else { return };
         peer.accepted.take_if(|accepted| *accepted == key);
+        peer.channel.take_if(|channel| *channel == key);
         if peer.active == Some(key) {
+            // Only a dial can show whether the peer is still at its address.
+            peer.channel.take().inspect(|&it| self.connections[it].link.stream.shut_down());
             peer.active = peer.accepted;
             peer.back_off(now);
             self.call_on_unconfirmed();

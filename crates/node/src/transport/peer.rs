@@ -20,6 +20,9 @@ pub struct Peer {
     pub active: Option<usize>,
     /// The newest connection that the peer opened. It opens one only when it has none.
     pub accepted: Option<usize>,
+    /// A [channel](super::sharing), which is sent on in place of the active connection.
+    pub channel: Option<usize>,
+    pub open_channel_at: Time,
     /// What was sent while there was no connection.
     pub waiting: Outbox,
     pub dial_at: Time,
@@ -51,6 +54,8 @@ pub fn peer_entry<'a>(
             listed: listed.map(|it| Address::new(&it.peer)),
             active: None,
             accepted: None,
+            channel: None,
+            open_channel_at: Time::default(),
             waiting: Outbox::default(),
             dial_at: Time::default(),
             backoff: Duration::ZERO,

@@ -10,7 +10,6 @@
 
 use std::{
     collections::VecDeque,
-    net::Shutdown,
     sync::{Arc, Condvar, Mutex},
     thread::JoinHandle,
     time::{Duration, Instant},
@@ -128,9 +127,8 @@ impl Shared {
     }
 }
 
-/// A socket that is shut down becomes readable, and the core then finds that its connection has ended.
 fn write(link: &Link) {
     if link.flush().is_err() {
-        _ = link.stream.shutdown(Shutdown::Both);
+        link.stream.shut_down();
     }
 }

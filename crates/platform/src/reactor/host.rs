@@ -144,6 +144,10 @@ impl Host {
         }
     }
 
+    pub(super) fn take_events(&self, seat: usize) -> Vec<Event> {
+        mem::take(&mut self.lock().seats[seat].events)
+    }
+
     /// Serves the host until the seat has events or its deadline has come, and gives those events. With `turn`,
     /// any thread runs that each time instead, and this returns after the last turn.
     pub(super) fn attend(

@@ -54,6 +54,15 @@ pub struct Seat {
 }
 
 impl Seat {
+    pub fn now(&self) -> Time {
+        self.host.now()
+    }
+
+    /// Those that have come during the present turn. They will end no wait.
+    pub fn take_events(&self) -> Vec<Event> {
+        self.host.take_events(self.number)
+    }
+
     pub fn register(&self, socket: &impl AsRawFd, key: usize) -> io::Result<()> {
         let token = Token(self.number << host::KEY_BITS | key);
         let interest = Interest::READABLE | Interest::WRITABLE;

@@ -1,5 +1,7 @@
 //! Transports on real loopback sockets, turned by hand.
 
+mod packed;
+
 use std::{io::Write, net, time::Instant};
 
 use bytes::Bytes;
@@ -257,7 +259,9 @@ fn writers_keep_each_peers_messages_in_order_and_finish_the_last_turn() {
             turn_until(&mut a, peer, |_, peer| !peer.heard.is_empty());
         }
         for (_, connection) in &a.transport.connections {
-            socket2::SockRef::from(&connection.link.stream).set_tcp_user_timeout(None).unwrap();
+            socket2::SockRef::from(connection.link.stream.socket().unwrap())
+                .set_tcp_user_timeout(None)
+                .unwrap();
         }
         for round in 1..ROUNDS {
             broadcast(&mut a, round);
