@@ -26,8 +26,8 @@ use crate::{Seen, world::World};
 /// At a time, about so many claims are planned, and so many of those are replayed too.
 const PLANNED_CLAIMS: u64 = 24;
 const REPLAYED_CLAIMS: u64 = 2;
-/// A log under this size can lose entries before any reader gets them. A cluster file allows none under 1 MB.
-const TINY_LOG_BYTES: u64 = 4 << 10;
+/// The load's largest write fills a log under this size, before any reader gets it. A cluster file allows none under 1 MB.
+const TINY_LOG_BYTES: u64 = 40_000;
 
 #[derive(Default)]
 pub struct Ledger {
