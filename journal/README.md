@@ -418,6 +418,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R46. A restore could end early in silence, if the newest copy of a progress was lost](bugs/r46-lost-copy-shortens-restore.md)
 - [T1. The last runs of fresh seeds](bugs/t1-fresh-seeds.md)
 - [T1. The last kinds of failing seed](bugs/t1-last-kinds.md)
+- [R49. After a shrink, status understated the backup's lag](bugs/r49-lag-of-a-removed-partition.md)
 - [R36. A restore refused a time that a check had listed](bugs/r36-listed-time-is-refused.md)
 - [R37. A check passed after the loss of a segment that came before the first promise](bugs/r37-check-misses-early-loss.md)
 - [R38. A restore to the end was refused after a gap, until the first promise](bugs/r38-end-refused-before-first-promise.md)

@@ -10,9 +10,11 @@ Each was traced on `fcd08019`'s draws. None gave a wrong answer. The backups' se
 | 71000214 | a burst of slices | the check |
 | 140002813 | bulk rows, copied twice | the check |
 | 140003167 | two of three registrars had lost their files | the simulator's operator |
+| 210000221, with separate streams | [the lag of a removed partition](r49-lag-of-a-removed-partition.md) | the system |
+| 220000784, the same | the load overflowed a change log of 5.6 KB | the check |
 | 200000099, and six earlier | [the load outran a transfer](t1-fetch-chased-records.md) | the check |
 
-Four checks now allow more, each by a measured amount and only in its own case. In all other runs they are as before.
+Several checks now allow more, each only in its own case. In all other runs they are as before.
 
 **The notes.** An eighth of a small share counts as a burst. That had been tried, and undone only because the larger pages passed the sent log's bound.
 
@@ -34,5 +36,7 @@ It now follows the runbook. Test: `the_runbook_ends_a_wait…`.
 
 **A transfer that never ended.** With chunks of 71 bytes, a round trip carries one record, and the load makes more. That is H70, and no design catches up then. All seven such seeds had chunks of under 256 bytes.
 In such seeds the load now rests if a node has not served after 10 s. The limit is still 30 s. Larger chunks for all would have left the smallest untested. Test: `a_fetch_in_tiny_chunks_ends_once_the_load_rests`.
+
+**A change log of 5.6 KB** overflowed every second without any fault, so the backup never caught up. The load already rested after such a gap, but only with logs under 4 KB. That limit is now 40 KB, the load's largest write.
 
 **Not fixed.** [A read of all partitions can starve](t1-backlog-never-drained.md) beside a load that no seed draws. That is now H95.

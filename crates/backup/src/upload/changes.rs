@@ -288,6 +288,14 @@ impl Upload {
             let promised = Place::to_model(promise.progress.first().and_then(|it| it.through));
             progress.shape_epochs.retain(|&epoch| epoch >= promised.epoch.0);
             progress.last_promise = if self.setup.partition == FIRST { *number } else { 0 };
+            progress.promised_ms = promise.log_time_ms;
+            if promise.last_epoch + 1 >= self.standing.get().unconfigured_from.0 {
+                progress.partitions = 0;
+            }
+        }
+        if self.setup.partition == FIRST {
+            let active = self.standing.get().active_partitions;
+            progress.partitions = progress.partitions.max(active.into());
         }
         self.report(|report| {
             let jobs = [Job::Bases, Job::Audit, Job::Scrub, Job::Deletion];

@@ -192,6 +192,17 @@ impl Upload {
             report.restorable = Some(LogTime { millis });
         });
         self.progress.replace(progress);
+        self.report_for_removed(&self.standing.get());
+    }
+
+    /// A partition that is removed reports no lag, and may have been the furthest behind. So after a shrink,
+    /// partition 0 reports no more than the last promise, until a promise has passed the shrink.
+    fn report_for_removed(&self, standing: &Standing) {
+        let Progress { partitions, promised_ms, .. } = *self.progress.borrow();
+        if u32::from(standing.active_partitions) < partitions {
+            let promised = LogTime { millis: promised_ms }.max(self.setup.plan.since);
+            self.report(|report| report.restorable = report.restorable.min(Some(promised)));
+        }
     }
 
     /// Shows how a job's last step has ended. The replica reports its own troubles.

@@ -54,7 +54,13 @@ enum Fit {
 impl Upload {
     /// Says whether this replica is to upload.
     pub(super) async fn take_stock(&self, stock: &mut Stock) -> Result<bool> {
-        let stored = or_flaw(self.objects.get(&names::progress(self.setup.partition)).await)?;
+        let stored = or_flaw(self.objects.get(&names::progress(self.setup.partition)).await);
+        if stored.is_err()
+            && let Ok(standing) = self.present().await
+        {
+            self.report_for_removed(&standing);
+        }
+        let stored = stored?;
         let (earlier, standing) = (self.standing.get(), self.ask_standing().await?);
         // A replica that has just started may be on a branch that the cluster has left.
         let is_live =
@@ -124,6 +130,7 @@ impl Upload {
         };
         self.history.replace(History { branches, end: admitted.next().start() });
         self.standing.set(standing);
+        self.report_for_removed(&standing);
         Ok(standing)
     }
 

@@ -378,3 +378,16 @@ fn the_seeds_with_a_backup_pass() {
     });
     assert_eq!(counts.into_inner().unwrap().1, [0; 0]);
 }
+
+#[test]
+fn status_still_counts_the_lag_of_a_partition_that_has_been_removed() {
+    let mut world = recording(|it| it.backup_retention_s = Some(3600));
+    demand_backup(&mut world);
+    for folder in ["changes", "reached", "progress"] {
+        world.refuse_backup_objects(&format!("{folder}/{}", PARTITIONS - 1), 1000 * SECOND);
+    }
+    world.run_for(500 * MS);
+    world.fail_backup_target(1000 * SECOND);
+    resize(&mut world, PARTITIONS - 1);
+    world.check_restores();
+}
