@@ -93,6 +93,35 @@ It found:
 - After a power cut at the close, with a zone gone for good, the first `recover` failed in 4 of 8 runs: its vouchers end with the era. The second worked in all three that tried it. That is the lead above, from a change of lanes.
 - With a zone killed in the pause, at 5,000 requests a second on three cores, 2 to 3% of the trades failed, as overloaded in the run that kept the reasons. No run killed a zone without an upgrade, so the cause is open.
 
+## The last fixes of 0.2.1
+
+An independent test of these fixes, by a model, tried other inputs than their own tests, on `e0fbfbc0` and three shared cores. Seven scripts from the studies that had found the bugs were clear, in one run each.
+
+| Fix | Tried | Verdict |
+|---|---|---|
+| replaced folders | 146 swaps by mount, link and rename, at the folder, its parent and its `data`, for two replicas or two sequencers at once. Four payers read back each of 9,830 payments, and again after a power cut. 52 more swaps during `replace`, a state transfer and a change of lanes | no payment was lost or doubled |
+| `restore` | 17 mounts while it ran, or after it was killed | it [deleted a store at `data`](bugs/l34-repeated-restore-deletes-folders.md), which is fixed |
+| bad sectors | 8 patterns in the tails of logs and in `end`, after a power cut, beside a stale member | held: nothing answered without the sound disk. Five needed `recover --accept-data-loss`, which lost nothing |
+| S3's errors | 317 errors of 11 kinds, before or after the call took effect, in `--to`, `--check`, `--stop` and `restore` | no command failed, and the rows' hash was that of a calm restore |
+| deletions, lost objects and the lag | four ways to refuse or ignore deletions, the loss of each of the 14 newest objects, and partition 0 down for 12 s | held: no restore ended early in silence |
+| the feed | two shrinks, after which each replica of partition 0 lost its disk | all 180 transactions came, with any one replica down |
+| `#` | 35 framings, each sent in three ways, plain and over TLS. 3,000 requests over HTTP/2, with trailers and `Expect` | none reached another key, and none without a `#` was refused for one |
+| other spellings | 1,562 URLs from 11 encoders of Python, Go and JavaScript | 29 got a 400, and none named another key or id |
+| the scanner's CPU | one profile of a sequencer for each protocol | at most 2.4% with HTTP/1, and 0.2% with a pipeline |
+| the kit | 211 expressions, and a module of the old kit | [three faults](bugs/r41-unsigned-debit.md), which are fixed. The old module answers as before, for the same fuel |
+| configurations and marks | three lanes with stuttering sequencers: 48 changes, and 7,173 answers on pipelines. Commands beside a dead partition, new clients beside two dead members, and `replace` in a secure cluster that was down | held |
+
+**What the refusals of URLs cost.** The form encoders of all three languages write a space as `+`, so an id or a prefix with a space no longer passes through them. That refusal is needed, since `a+1` and `a 1` cannot be told apart.
+Python's `quote` and Go's `URL.Path` keep slashes, so a key that is a URL, or base64 with `//` or a last `/`, is now refused. The node itself reads those and `;` rightly: these refusals only guard against proxies.
+
+It left these, none of which lost data:
+- A node does not notice an empty volume that is mounted over its folder's *parent*, since its name then leads nowhere. It goes on in the hidden folder, and is empty at its next start.
+- If a sequencer's folder is replaced during `join`, the resize waits until `join` is run again.
+- A volume that is mounted over a running restore's `--dir` can get its file `restoring` or its cluster file. `migrate` still names its files by path, and was not tried.
+- A bucket that begins to ignore deletions, without an error, is not reported.
+- With recording on and one replica of partition 0 dead, a shrink had not ended after two minutes. That of `fcd08019` had not after 30 s either. The cause was not traced.
+- AssemblyScript's own `list[next()] -= 1` seems to call `next` twice, and a typed array cuts a value that is too large.
+
 ## Changed tests
 
 The tests of the fixes also read each changed test, and found these weaker:
@@ -122,6 +151,12 @@ The tests of the fixes also read each changed test, and found these weaker:
 | `scout_burst.py` opens its connections first | stricter: the burst must be answered |
 | `an_added_replica_catches_up…` demanded H65 itself | as strict |
 | `an_export_needs_its_right…` pauses the export while it kills the replicas, after the export once finished first | as strict |
+| `crafted_frames.py` connects later, and `test_rewards.py` calls `seed` itself | as strict |
+| `no_damaged_missing…` tries foreign marks, and its killed restore has marks in its stores | the foreign marks are stricter. The stores' marks came with their own fix |
+| the kit's two scripts accept `overflow` | that is R41's fix. `kit_widens_wrapped_amount` accepts it in its control too, but `test_kits.py` demands exact results |
+| `ff3e2e3b` widens the bounds on sent logs and slices by what the run shows, rests a load that outruns tiny chunks, and grants a cancelled move of bulk rows more time | looser, each for a stated reason |
+| it takes the clocks' drift out of four stories, triples a retention in `contention.rs`, and pauses no crowd's host in `skew.rs` | looser, each for a stated reason. No story is left for a crowd under so short a retention |
+| it deletes the expected failure of seed 140000058, in which a backup could not restore its claim | the draws changed, which is no fix: only a trace can close it |
 
 [Another entry](eased-tests.md) has the review of the earlier changes.
 
