@@ -24,7 +24,7 @@ use lockstep_model::{
 };
 use raft::{INVALID_ID, RawNode, SnapshotStatus, eraftpb};
 
-use crate::{Environment, Log, recovery::Rank, wire};
+use crate::{Environment, Log, recovery::Rank, wire, write_times::WriteTimes};
 
 pub struct DurableRaft {
     pub id: LogId,
@@ -45,6 +45,7 @@ pub struct DurableRaft {
     pub appended_from: Option<u64>,
     /// By member index: this member's own [nonce](crate::learner), and the last from each other.
     pub nonces: Vec<u64>,
+    pub write_times: WriteTimes,
 }
 
 /// A write that the disk has not finished.
@@ -76,6 +77,7 @@ impl DurableRaft {
             synced_resumptions: node.store().vote.roster.resumptions[member_index],
             committed: node.raft.raft_log.committed,
             nonces: vec![0; members.len()],
+            write_times: WriteTimes::new(member_index, members.len(), tuning.max_write_time),
             id,
             members,
             node,
@@ -175,6 +177,7 @@ impl DurableRaft {
         (self.synced_term, self.synced_last) = (write.term, write.last);
         self.synced_resumptions = write.resumptions;
         self.unsynced_bytes -= write.bytes;
+        self.write_times.record(self.node.raft.id as usize - 1, env.now() - write.since, env.now());
         if let Some(batch) = write.batch {
             self.node.on_persist_ready(batch);
         }
@@ -186,6 +189,14 @@ impl DurableRaft {
     /// How long the oldest write has been waiting for the disk.
     pub fn disk_delay(&self, now: Time) -> Duration {
         self.unsynced.front().map_or(Duration::ZERO, |write| now - write.since)
+    }
+
+    /// Whether a vote, or a request for votes, waits for the disk.
+    pub fn holds_vote(&self) -> bool {
+        self.unsynced.iter().flat_map(|write| &write.held).any(|(_, message)| {
+            matches!(message, Consensus::Raft(it)
+                if matches!(it.kind, RaftKind::Vote | RaftKind::VoteResponse) && it.reject.is_none())
+        })
     }
 
     /// Drops entries up to `index`, as far as Raft has finished with them.
@@ -242,15 +253,21 @@ impl DurableRaft {
         let owner = if message.kind.is_response() { self.node.raft.id } else { member };
         message.trimmed = self.node.store().base().index;
         message.nonce = self.nonces[owner as usize - 1];
+        let write_time = self.write_times.own(env.now()).max(self.disk_delay(env.now()));
+        message.write_time_us = write_time.as_micros().try_into().unwrap_or(u32::MAX);
         if let RaftKind::Snapshot(_) = message.kind {
             // A snapshot is one small message. If it is lost, the next refusal brings another.
             self.node.report_snapshot(member, SnapshotStatus::Finish);
         }
         let to = self.members[member as usize - 1];
-        // A follower with a slow disk is still alive, and its leader should know. But if the leader
+        let promises_nothing = matches!(
+            message.kind,
+            RaftKind::HeartbeatResponse | RaftKind::PreVote | RaftKind::PreVoteResponse
+        );
+        // A member with a slow disk is still alive, and its peers should know. But if a peer
         // heard of a resumption that the disk then lost, a good log would pass for an outdated one.
         let has_resumed = self.synced_resumptions == self.resumptions();
-        if at_once || (message.kind == RaftKind::HeartbeatResponse && has_resumed) {
+        if at_once || (promises_nothing && has_resumed) {
             self.send(to, Consensus::Raft(message), env);
         } else {
             self.send_when_synced(to, Consensus::Raft(message), env);

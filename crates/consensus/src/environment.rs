@@ -4,6 +4,8 @@
 //! which the group reads the time and in which it leaves messages, writes and its next deadline.
 //! The sequencer implements the trait, and so does the runner of the golden scripts.
 
+use std::time::Duration;
+
 use lockstep_model::{
     Counters, NodeId, Time,
     message::Consensus,
@@ -27,6 +29,9 @@ pub trait Environment {
     fn registrars(&self) -> Vec<NodeId>;
 
     fn now(&self) -> Time;
+
+    /// The measured round trip to the furthest zone.
+    fn round_trip(&self) -> Duration;
 
     /// Sends a message to a member or a registrar. The network may lose, delay, repeat or reorder it.
     fn send(&mut self, to: NodeId, log: LogId, message: Consensus);

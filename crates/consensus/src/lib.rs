@@ -56,8 +56,9 @@
 //! # What else is added
 //!
 //! - Elections take tens of milliseconds, and members campaign in a fixed order (`timer.rs`).
+//! - Their timers allow for the measured round trip and writes (`write_times.rs`).
 //! - Writes are asynchronous, and a promise is held back until its write has synced (`durable.rs`).
-//! - A leader resigns when it loses its majority or its disk stalls, and can hand over to a
+//! - A leader resigns when it loses its majority or its disk alone stalls, and can hand over to a
 //!   successor of its choice (`group.rs`).
 //! - Nodes outside the group can learn of a commit from the members themselves (`learner.rs`).
 //!
@@ -93,6 +94,7 @@ pub mod registrar;
 mod timer;
 mod trust;
 mod wire;
+mod write_times;
 
 pub use environment::Environment;
 pub use group::{Group, LogEvidence};

@@ -4,8 +4,8 @@
 //! milliseconds. Timeouts that short cause two problems, which Raft's random timeouts do not solve.
 //!
 //! **Split votes.** Followers time out in a fixed order, starting with the member after the last
-//! leader. Each waits a third of a timeout longer than the one before, so the first normally wins
-//! before the second has begun.
+//! leader. Each waits a third of a timeout longer than the one before, or a round trip if that is more, so the
+//! first normally has its pre-votes before the second has begun.
 //!
 //! **False alarms.** Deposing a leader that is only busy makes an overload worse. So the timeout
 //! adapts in three ways:
@@ -23,6 +23,9 @@
 //! been silent in the last seconds, and as little as half the timeout. A group is calm if it has had no election for
 //! seconds, and no overload makes its leader late. So a false alarm is rare, and is not repeated.
 //!
+//! **Slow disks and distant zones.** Neither makes a leader's heartbeats rarer, so neither delays the first
+//! campaign. But an election that is under way is given the time that its messages and writes are measured to need.
+//!
 //! Nothing here affects safety. A wrong timeout costs only an election, or a longer wait for one.
 
 use std::time::Duration;
@@ -32,6 +35,9 @@ use lockstep_model::{Time, tuning::ConsensusTuning};
 /// In an overload, the timeout is at least this many times what a heartbeat has lately been late.
 const OVERLOAD_STRETCH: u32 = 12;
 
+/// A write may wait behind one other, and the next may be slower than the last.
+const WRITES_PER_VOTE: u32 = 3;
+
 pub struct ElectionTimer {
     tuning: ConsensusTuning,
     member_index: usize,
@@ -40,7 +46,10 @@ pub struct ElectionTimer {
     leader: usize,
     /// When the leader was last heard from, unless the leader is known to be gone.
     leader_heard_at: Option<Time>,
-    pub campaign_at: Time,
+    campaign_at: Time,
+    /// Whether `campaign_at` ends the wait for votes that have yet to be written.
+    awaits_votes: bool,
+    pub round_trip: Duration,
     pub idle: bool,
     backoff_ends_at: Time,
     silence_fades_at: Time,
@@ -69,6 +78,8 @@ impl ElectionTimer {
             leader,
             leader_heard_at: None,
             campaign_at: now,
+            awaits_votes: false,
+            round_trip: Duration::ZERO,
             idle: false,
             backoff_ends_at: now,
             silence_fades_at: now,
@@ -124,8 +135,17 @@ impl ElectionTimer {
     }
 
     /// The time within which every member has had its turn to campaign.
-    pub fn longest_wait(&self, now: Time) -> Duration {
-        self.timeout(now) + self.timeout(now) / 3 * self.group_size as u32
+    pub fn longest_wait(&self, write_time: Duration, now: Time) -> Duration {
+        let election = 2 * (self.round_trip + write_time * WRITES_PER_VOTE);
+        self.timeout(now) + self.turn(self.timeout(now)) * self.group_size as u32 + election
+    }
+
+    /// When to campaign. `write_time` gives that of the voters.
+    pub fn campaign_at(&self, write_time: impl FnOnce() -> Duration) -> Time {
+        match self.awaits_votes {
+            true => self.campaign_at + write_time() * WRITES_PER_VOTE,
+            false => self.campaign_at,
+        }
     }
 
     /// Notes that a live leader said nothing for this long. A silence that outlasted the
@@ -150,6 +170,7 @@ impl ElectionTimer {
             self.record_silence(now - heard, now);
         }
         (self.leader, self.idle, self.leader_heard_at) = (member_index, idle, Some(now));
+        self.awaits_votes = false;
         self.campaign_at = now + self.patience(now) + self.stagger(self.patience(now));
     }
 
@@ -160,13 +181,21 @@ impl ElectionTimer {
 
     /// The leader is known to be gone, so this member waits only for its turn to campaign.
     pub fn leader_lost(&mut self, now: Time) {
-        (self.leader_heard_at, self.idle) = (None, false);
+        (self.leader_heard_at, self.idle, self.awaits_votes) = (None, false, false);
         self.campaign_at = self.campaign_at.min(now + self.stagger(self.timeout(now)));
     }
 
     /// Restarts the timeout, to give the leader, or an election that is under way, its time.
     pub fn reset(&mut self, now: Time) {
-        self.campaign_at = now + self.timeout(now) + self.stagger(self.timeout(now));
+        let timeout = self.timeout(now);
+        self.campaign_at = now + timeout + self.round_trip + self.stagger(timeout);
+        self.awaits_votes = false;
+    }
+
+    /// Restarts the timeout for an election whose votes are being written.
+    pub fn await_votes(&mut self, now: Time) {
+        self.reset(now);
+        self.awaits_votes = true;
     }
 
     pub fn became_leader(&mut self, now: Time) {
@@ -189,7 +218,11 @@ impl ElectionTimer {
     /// How much longer this member waits than the first member after the last leader.
     fn stagger(&self, timeout: Duration) -> Duration {
         let place = (self.member_index + self.group_size - self.leader - 1) % self.group_size;
-        timeout / 3 * place as u32
+        self.turn(timeout) * place as u32
+    }
+
+    fn turn(&self, timeout: Duration) -> Duration {
+        (timeout / 3).max(self.round_trip * 5 / 4)
     }
 
     fn idle_factor(&self) -> u32 {

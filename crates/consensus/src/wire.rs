@@ -54,6 +54,7 @@ pub fn outgoing(mut message: eraftpb::Message, idle: bool, roster: Roster) -> Ra
         trimmed: 0,
         idle,
         nonce: 0,
+        write_time_us: 0,
         roster: Box::new(roster),
     }
 }

@@ -84,6 +84,10 @@ impl Environment for Process {
         self.now
     }
 
+    fn round_trip(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     fn send(&mut self, to: NodeId, _: LogId, message: Consensus) {
         self.outbox.push((to, message));
     }

@@ -101,6 +101,8 @@ pub struct RaftMessage {
     pub idle: bool,
     /// In a response, the sender's nonce. Otherwise, the last nonce heard from the receiver.
     pub nonce: u64,
+    /// How long the sender's writes take at present.
+    pub write_time_us: u32,
     pub roster: Box<Roster>,
 }
 

@@ -29,9 +29,11 @@ pub struct ConsensusTuning {
     pub max_stretched_timeout: Duration,
     /// How long word of an overload counts.
     pub overload_lasts: Duration,
-    /// A disk has *stalled* once a write has waited this long for it. A leader then resigns, and a
-    /// follower takes no more entries, since nothing else stops their writes from piling up.
+    /// A disk has *stalled* once a write has waited this long for it, and far longer than the peers' do. A leader
+    /// then resigns, and a follower takes no more entries, since nothing else stops their writes from piling up.
     pub max_disk_delay: Duration,
+    /// The slowest writes that the timers allow for.
+    pub max_write_time: Duration,
     /// A follower also takes no more entries while this much of them waits for its disk.
     pub max_unsynced_bytes: usize,
     /// A leader hands over by choice only after leading for this long.
@@ -67,6 +69,7 @@ impl ConsensusTuning {
             max_stretched_timeout: base.election_timeout * 8,
             overload_lasts: base.report_interval * 5,
             max_disk_delay: base.report_interval * 10,
+            max_write_time: base.report_interval * 30,
             max_unsynced_bytes: (4 << 20).clamp(base.log_bytes / 2, base.log_bytes),
             min_tenure: base.report_interval * 20,
             probe_interval: base.round_trip * 5,

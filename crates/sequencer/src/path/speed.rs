@@ -262,6 +262,9 @@ impl Speed {
             (0..factor).for_each(|_| self.latencies.add(latency));
             self.measure_cost_of_leading(latency, now, tuning);
         }
+        // A sibling that was paused answers late, which says nothing of its distance.
+        let distances = self.round_trips.iter().filter_map(|samples| samples.0.iter().min());
+        context.furthest_round_trip = distances.max().copied().unwrap_or_default();
         // A regular interval could meet the same phase of the tick every time.
         self.next_ping =
             now + (tuning.ping_interval * factor).mul_f64(0.75 + context.random.f64() / 2.0);

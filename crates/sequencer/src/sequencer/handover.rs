@@ -68,16 +68,19 @@ impl Sequencer {
         if is_slowed_by_load {
             return speed.forget_rivals();
         }
+        // What a successor advertises is slow to show that all disks have become slow at once.
         if let Some(member) = epoch_member
             && let rival = quickest(&context.topology.epoch_members(), context)
             && let Some(successor) =
                 speed.successor(LogId::Epochs, rival, is_overloaded, now, &path)
+            && speed.is_outrun_by(member.group.write_time_of(successor, now), now, &path)
             && member.group.hand_over(successor, context)
         {
             speed.gave_way(LogId::Epochs, now, &path);
         }
         if let Some(successor) = speed.successor(LogId::Lane, sibling, is_overloaded, now, &path)
             && context.routes.standing(successor, now, &status).is_some_and(|it| it.is_level)
+            && speed.is_outrun_by(lane.group.write_time_of(successor, now), now, &path)
             && lane.hand_over(successor, context)
         {
             speed.gave_way(LogId::Lane, now, &path);

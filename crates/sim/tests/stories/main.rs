@@ -36,6 +36,7 @@ mod revoked;
 mod rolls;
 mod seeds;
 mod skew;
+mod slow_disks;
 mod spread;
 mod stages;
 mod stuck;
