@@ -156,7 +156,7 @@ The tests of the fixes also read each changed test, and found these weaker:
 | the kit's two scripts accept `overflow` | that is R41's fix. `kit_widens_wrapped_amount` accepts it in its control too, but `test_kits.py` demands exact results |
 | `ff3e2e3b` widens the bounds on sent logs and slices by what the run shows, rests a load that outruns tiny chunks, and grants a cancelled move of bulk rows more time | looser, each for a stated reason |
 | it takes the clocks' drift out of four stories, triples a retention in `contention.rs`, and pauses no crowd's host in `skew.rs` | looser, each for a stated reason. No story is left for a crowd under so short a retention |
-| it deletes the expected failure of seed 140000058, in which a backup could not restore its claim | the draws changed, which is no fix: only a trace can close it |
+| it deletes the expected failure of seed 140000058, in which a backup could not restore its claim | accepted: it was [traced and fixed](bugs/h88-first-base-waits.md#the-skip-was-deleted) |
 
 [Another entry](eased-tests.md) has the review of the earlier changes.
 
