@@ -12,7 +12,7 @@ The default share is 1.34 GB, of which one token gets 0.8. So 400,000 trades/s o
 | Option | Bytes of memory for a record | Verdict |
 |---|---|---|
 | Pack records more tightly | about 41 | The id and the fingerprint alone take 24, and one token may have 20 |
-| Store them as receipts | 2, for the filter | Each is then an entry with a random key, which [costs 1.2 times the CPU](own-tables.md#receipts) |
+| Store them as receipts | 2, for the filter | Each is then an entry with a random key, which [costs 1.2 times the CPU](own-tables.md#at-full-size) |
 | An index for each date, and a filter once it is old | 2 to 4 | A stored record does not say whether its id is dated. A write without an id, or a migrated record, cannot be found by date, so a second index would stay |
 | **One index of all records, and only the newest pages in memory** | 15 | Chosen. The store's layout does not change, since every record was on disk already |
 
