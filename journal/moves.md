@@ -73,7 +73,16 @@ configuration stays under 1,000 bytes.
 
 ## The pause
 
-[The guide](../docs/resizing.md#what-it-costs) has the simulator's figures. The longest wait grows by 10 to 15 ms with 1 ms between nodes, which is a loan, its return and the handover.
+In the simulator, with 1,000 trades/s and 1,000 claims/s:
+
+| p99 and longest wait, in ms | Trades | Claims |
+|---|---|---|
+| nothing moves | 22, 25 | 22, 23 |
+| the drop's own slot moves | 23, 27 | 24, 28 |
+| from 2 partitions to 6 | 23, 32 | 24, 35 |
+| from 6 to 3 | 22, 39 | 23, 32 |
+
+The longest wait grows by 10 to 15 ms with 1 ms between nodes, which is a loan, its return and the handover.
 A move first had 128 slots, since two at a time of 512 raised the simulator's p99 from 21 to 33 ms. But a drop's claims wait at every switch, however small, and each move costs checkpoints. One at a time of 512 gives 23 ms for trades and 24 for claims.
 
 ## The plan
