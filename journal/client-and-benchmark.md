@@ -38,6 +38,8 @@ kernel. The profile is flat: copies 14%, finding a player's account 8%, nothing 
 rates the cost is that of waking two threads 2,000 times a second. The generator sleeps on a plain
 thread, because tokio's timers tick in whole milliseconds and lateness counts as waiting.
 
+Eight threads on 12 cores offered 800,000 requests a second for 2 s, at most 30 ms late at p99. Asked for twice that, they reached 1,460,000 and ran 290 ms late.
+
 ## Choices in the check
 
 - **Unknown outcomes are settled by sending again, not by looking up.** A look-up that finds nothing
