@@ -80,3 +80,11 @@ Of 363,000 frames a second, 214,000 carried row sets, 53,000 slices and 28,000 p
 4. Leaders, last.
 
 In the next run, put the generators on machines from which nothing is taken, or use more of them.
+
+## With packed replicas
+
+The questions, for the same 34 machines and about a quarter of an hour:
+
+1. One machine's loopback makes a frame cheap. What do shared threads and one connection gain where a frame crosses a real network, in turn with `fcd08019`?
+2. Where does the time go then?
+3. How long does `upgrade finalise` stop 200 partitions? On one machine, 630 restarts would queue for its cores.

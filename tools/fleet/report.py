@@ -60,6 +60,7 @@ class Machine:
                 "loop runs": self.per_second("threads", "ran seq loop") / 1e9,
                 "sequencer cores": self.per_second("threads", "ran seq") / 1e9,
                 "replicas' cores": self.per_second("threads", "ran rep") / 1e9,
+                "replicas wait for a core": self.per_second("threads", "waited rep") / 1e9,
             }
         return figures | (self.stage_ms() if figures.get("leads lane", 0) > 0.5 else {})
 
@@ -70,7 +71,9 @@ def print_waits(report: dict[str, Any]) -> None:
 
     for name, it in report["classes"].items():
         if it["sent"]:
-            waits = (f"{key} {ms(it[key + '_ms'])}" for key in ("p50", "p99", "worst_second_p99"))
+            waits = (
+                f"{key} {ms(it[key + '_ms'])}" for key in ("p50", "p99", "max", "worst_second_p99")
+            )
             print(name, "sent", it["sent"], "failed", it["failed"], *waits, it["reasons"] or "")
             print("  p99 by second:", *(ms(second["p99_ms"]) for second in it["per_second"]))
     for which in ("median", "slowest"):
