@@ -18,15 +18,16 @@ export function seed(args: Args): Bytes {
   const coins = decimal(amount(args[0], 0)), items = amount(args[1], 0);
   const fillerBytes = amount(args[2], 0), data = text("sword");
   let created = 0;
-  for (let at = 3; at < args.length; at++) {
+  // The most rows that a call may write take nearly all of its fuel, and these counters cannot overflow.
+  for (let at = 3; at < args.length; unchecked(at++)) {
     const player = name(args[at]), wallet = walletKey(player);
     if (db.has(wallet)) continue;
     db.put(wallet, coins);
-    for (let item: i64 = 0; item < items; item++) {
+    for (let item: i64 = 0; item < items; unchecked(item++)) {
       giveItem(player, name(text("%-%", player, decimal(item))), data);
     }
     if (fillerBytes > 0) writeFiller(player, fillerBytes);
-    created++;
+    unchecked(created++);
   }
   return decimal(created);
 }
