@@ -2,7 +2,7 @@
 //!
 //! They are filled in place, since each may be a volume of its own. A *mark* beside them lists them until all are
 //! done, with the founding that they are filled for. No node starts while it is there, and the next restore empties the
-//! folders that it lists.
+//! folders that it lists. A replica's `data` may be yet another volume, so it has a mark of its own.
 //!
 //! Invariant: a folder that a node has run on, or that a migration or another restore has filled, is never changed. The
 //! operator may have put one back, or mounted one, since the mark was written.
@@ -116,6 +116,8 @@ impl Folders {
             // Otherwise a copy that is taken before the first start could not tell that it has moved.
             Membership::load(folder.path(), name)?.settle(Site::default(), &cluster.nodes)?;
             if let Some(partition) = partition_of(name) {
+                File::create(store_mark(&folder.data_dir(), charter.founding()))?;
+                files::sync_dir(&folder.data_dir())?;
                 stores.entry(partition).or_default().push(folder.data_dir());
             }
             self.opened.insert(name, folder);
@@ -142,7 +144,11 @@ impl Folders {
     pub fn finish(&mut self) -> io::Result<()> {
         fs::remove_file(self.dir.join(MARK))?;
         self.is_finished = true;
-        files::sync_dir(&self.dir)
+        files::sync_dir(&self.dir)?;
+        for folder in self.opened.values() {
+            _ = self.founding.map(|it| fs::remove_file(store_mark(&folder.data_dir(), it)));
+        }
+        Ok(())
     }
 }
 
@@ -164,6 +170,10 @@ fn write_mark(dir: &Path, names: &[NodeId], founding: Option<Founding>) -> io::R
     files::replace(&dir.join(MARK), "tmp", files::USUAL_MODE, mark.as_bytes())
 }
 
+fn store_mark(data: &Path, founding: Founding) -> PathBuf {
+    data.join(format!("{MARK}-{founding}"))
+}
+
 /// What a node's folder holds, but for what an empty volume may have.
 fn contents(folder: &Path, data: Option<&Path>) -> io::Result<Vec<PathBuf>> {
     let mut all = Vec::new();
@@ -178,6 +188,7 @@ fn contents(folder: &Path, data: Option<&Path>) -> io::Result<Vec<PathBuf>> {
 struct Unused {
     folder: LockedDir,
     data: Option<LockedDir>,
+    store_mark: Option<PathBuf>,
 }
 
 impl Unused {
@@ -192,8 +203,11 @@ impl Unused {
         Folder::check_links(name)?;
         let Some(folder) = lock(name)? else { return Ok(None) };
         let (root, data) = (folder.path(), lock(&folder.path().join(DATA))?);
+        let store_mark = data.as_ref().zip(founding).map(|(data, it)| store_mark(data.path(), it));
+        let is_marked = store_mark.as_ref().is_some_and(|it| it.exists());
         let is_unused = |data: &LockedDir| {
             kept_in(data.path()).is_none()
+                && (is_marked || Folder::has_no_store(data.path()).unwrap_or(false))
                 && lockstep_node::has_never_run(root, data.path(), founding)
         };
         ensure!(
@@ -202,13 +216,15 @@ impl Unused {
              cluster, delete the file `{MARK}` beside it. To restore, use another --dir",
             name.display()
         );
-        Ok(Some(Unused { folder, data }))
+        Ok(Some(Unused { folder, data, store_mark }))
     }
 
     fn empty(self) -> Result<()> {
         let folder = self.folder.path();
-        // The store goes first, since the other files show that it has never run.
-        for path in contents(folder, self.data.as_ref().map(LockedDir::path))?.into_iter().rev() {
+        let mut paths = contents(folder, self.data.as_ref().map(LockedDir::path))?;
+        // The store goes first and then its mark, since what follows shows that they may be deleted.
+        paths.sort_by_key(|it| (it.starts_with(folder), Some(it) == self.store_mark.as_ref()));
+        for path in paths {
             if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
         }
         // A mount point or a link stays.

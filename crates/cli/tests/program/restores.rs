@@ -267,7 +267,15 @@ fn no_damaged_missing_or_foreign_object_goes_unnoticed() {
         assert!(site.path("shop/rep-0-0/data/MANIFEST").exists());
     }
     let file = ClusterFile::load(&site.path("shop/cluster.toml")).unwrap();
-    mark(&format!("founding {}", file.founding.unwrap()));
+    let founding = file.founding.unwrap();
+    mark(&format!("founding {founding}"));
+    // Nor is a store without a mark of its own, as on a volume that has been mounted since.
+    for zone in 0..3 {
+        site.expect_error("restore --from vault --dir shop", "not that of an unfinished restore");
+        let data = site.path(&format!("shop/rep-0-{zone}/data"));
+        assert!(data.join("MANIFEST").exists());
+        fs::write(data.join(format!("restoring-{founding}")), "").unwrap();
+    }
     for line in ["up --dir shop --port PORT", "node --dir shop --name rep-0-0"] {
         site.expect_error(line, "has not finished");
     }
