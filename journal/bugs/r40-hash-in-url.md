@@ -31,3 +31,8 @@ Huffman's code is canonical, so 30 counts find the code of `#` without a table o
 - **The names `.` and `..`** were refused at first, which left no way to look up such an id. Resolved, they name no key, so they pass.
 
 **Tests.** `spelling_tests.rs`, and `hash_in_url_hits_other_key`. Once, 4,000 random requests from Python's `hpack` went over one connection, with evictions and resized tables: the 644 with a `#` were refused, and no other.
+
+## A refusal that was taken back
+
+A raw `;`, `//` and a trailing `/` were refused too at first, since a proxy may tidy them. An independent test, by a model, found that this broke Python's `quote` and Go's `URL.Path`
+on keys that are URLs or base64, which the manual had allowed. Each of those spellings names its own key at the node, and behind a proxy that tidies them the node sees nothing to refuse. So they pass again.

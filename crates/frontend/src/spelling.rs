@@ -37,8 +37,6 @@ fn flaw_in_text(text: &str) -> Option<&'static str> {
         |rest: &str| rest.get(..2).is_some_and(|it| it.bytes().all(|it| it.is_ascii_hexdigit()));
     if !text.split('%').skip(1).all(is_escape) {
         Some("a `%` without two hexadecimal digits: write it as %25")
-    } else if text.contains(';') {
-        Some("a raw `;`, at which some proxies cut: write it as %3B")
     } else if text.contains('?') {
         Some("a second raw `?`: write it as %3F")
     } else {
@@ -51,9 +49,7 @@ fn is_dots(segment: &str) -> bool {
 }
 
 fn flaw_in_segment(segment: &str) -> Option<&'static str> {
-    if segment.is_empty() {
-        Some("a doubled or trailing `/`, which proxies may drop: write it as %2F")
-    } else if is_dots(segment) {
+    if is_dots(segment) {
         Some("a segment `.` or `..`, which proxies resolve: write the slashes beside it as %2F")
     } else if segment.contains('\\') {
         Some("a raw `\\`, which some libraries turn into `/`: write it as %5C")

@@ -32,16 +32,11 @@ fn a_spelling_that_could_name_something_else_is_refused_with_advice() {
         ("k?id", "%3F", "k%3Fid"),
         ("k?id=a?id=b", "%3F", "k?id=a%3Fid=b"),
         ("k?id=a&", "%26", "k?id=a%26"),
-        ("a;b", "%3B", "a%3Bb"),
-        ("k?id=a;b", "%3B", "k?id=a%3Bb"),
         ("a\\b", "%5C", "a%5Cb"),
         ("a/../b", "%2F", "a%2F..%2Fb"),
         ("a/%2e%2E/b", "%2F", "a/.../b"),
         ("../a", "%2F", ".."),
         ("a/.", "%2F", "a%2F."),
-        ("a//b", "%2F", "a/%2Fb"),
-        ("/a", "%2F", "%2Fa"),
-        ("a/", "%2F", "a%2F"),
         ("k?id=a&%69d=b", "duplicate", "{ann}/c++/1.5?id={ann}a/../b=&timeout_ms=9"),
     ];
     for (wrong, advice, _) in spellings {
@@ -57,7 +52,8 @@ fn a_spelling_that_could_name_something_else_is_refused_with_advice() {
         assert_invalid(node.http(line, ""), advice);
     }
     assert_eq!(node.submitted.load(SeqCst), 0);
-    for (_, _, right) in spellings {
+    let unambiguous = ["a;b", "k?id=a;b", "a//b", "/a", "a/"];
+    for right in spellings.map(|(_, _, right)| right).into_iter().chain(unambiguous) {
         assert_eq!(node.http(&format!("DELETE /v1/keys/{right}"), "").0, 202, "{right}");
     }
 }
