@@ -40,3 +40,14 @@ In such seeds the load now rests if a node has not served after 10 s. The limit 
 **A change log of 5.6 KB** overflowed every second without any fault, so the backup never caught up. The load already rested after such a gap, but only with logs under 4 KB. That limit is now 40 KB, the load's largest write.
 
 **Not fixed.** [A read of all partitions can starve](t1-backlog-never-drained.md) beside a load that no seed draws. That is now H95.
+
+## Fresh seeds since
+
+| Build | Seeds | Failed |
+|---|---|---|
+| `ff3e2e3b` | 1,500 from 210000000 | 210000221, which was R49 |
+| `7ffeb10f` | 1,300 from 220000000 and 221000000 | 220000784, by its change log |
+| four builds of format 19, up to `2e898bf9` | 2,750 from 230000000, 231000000, 232000000 and 233000000 | 231000844 |
+
+**231000844 still fails.** It is H70 again, and resting the load did not suffice. Its chunks of 143 bytes carry one record or one deletion each, in one stream, about 45 a second. The transfer was going on steadily when the 30 s ended.
+Such a transfer takes as long as the state is large, so the check would have to count its steps, as it does for bulk rows.
