@@ -33,8 +33,8 @@ def rows(key):
 
 
 def lag_s():
-    """0 if the call is refused the time."""
-    answers = {"committed", "refused:clocks_disagree"}
+    """0 if the call is refused the time, which right clocks never allow."""
+    answers = {"committed"} if CONTROL else {"committed", "refused:clocks_disagree"}
     answer = until(lambda: answers & {call("m.mark", ["{a}/now"])}, 30)
     assert answer
     return time.time() - int(rows("{a}/now")[0]["value"]) / 1000 if "committed" in answer else 0
