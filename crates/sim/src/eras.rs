@@ -85,7 +85,7 @@ impl World {
         if let Some(leader) = self.epoch_leader().filter(|_| self.dice.percent(50)) {
             self.crash(leader, MS);
         }
-        if self.end_pause() && self.scenario.seed.is_multiple_of(2) {
+        if self.end_pause() && self.scenario.seed % 20 == 3 {
             self.hand_stores_over();
         }
         self.settle();
