@@ -45,5 +45,5 @@ The conversion adds about a dozen syncs to a replica's restart. As with a change
 `tests/migration/test_finalise.py` kills the command, the epoch leader, a zone or every node, or pauses a zone, at each of four steps, for both releases.
 
 **Wrong guesses.** That only commands which decode the configuration had to run the previous program. An independent test, by a model, found that `export` asks for receipts, which an old replica refuses.
-And `resize --dir` read the configuration while it connected, before it had asked for the format.
+`resize --dir` and `join` each decoded something before they had asked for the format.
 The door of `lockstep up` led to a replica while all sequencers restarted, and that refused HTTP calls for good in five runs of six. A change of lanes had the same flaw. The door now waits a second for a sequencer.

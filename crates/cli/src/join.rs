@@ -64,11 +64,13 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
     let node = NodeEntry::at(name, &host, port.into()).map_err(anyhow::Error::msg)?;
     let (file, config, claims, nodes) = crate::block_on(async {
         let client = Client::connect(&endpoint).await?;
+        // First, since it leaves a cluster of the format before to the previous program.
+        let (config, _) = read_config(&client).await?;
         let text = client.encoded_config().await?.cluster_file;
         let mut file = ClusterFile::of_text(&text).map_err(anyhow::Error::msg)?;
         file.founding = Some(founding_of(&client).await?);
         let nodes = client.cluster().nodes.clone();
-        Ok((file, read_config(&client).await?.0, Claims::ask(&client).await?, nodes))
+        Ok((file, config, Claims::ask(&client).await?, nodes))
     })?;
     let has_joined = nodes.iter().any(|it| it.name == name.to_string() && it.address == node.api);
     let is_joining = config.is_adding(name);

@@ -8,10 +8,12 @@ use lockstep_model::{
     Config, NodeId, Zone,
     era::{Era, LaneChange, LaneStage},
     message::Watermark,
-    store::Promises,
+    store::{Promises, StateStore},
 };
 
-use crate::{MS, SECOND, Seen, machine::Machine, network::Network, world::World};
+use crate::{
+    MS, SECOND, Seen, machine::Machine, network::Network, witness::Witnessed, world::World,
+};
 
 impl World {
     /// Runs until the lanes are paused for a change to so many.
@@ -95,7 +97,8 @@ impl World {
     fn hand_stores_over(&mut self) {
         let genesis = self.scenario.settings.genesis.clone().in_era(self.era.as_ref());
         for node in self.scenario.topology.replicas() {
-            _ = lockstep_executor::settled::settle(&*self.machine(node).state_disk, &genesis);
+            let store = Witnessed::<dyn StateStore>(self.machine(node).state_disk.clone());
+            _ = lockstep_executor::settled::settle(&store, &genesis);
         }
     }
 }
