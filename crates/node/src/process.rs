@@ -153,6 +153,9 @@ impl Supervisor {
         }
         if self.restart_at.is_some() && signals.allow_restart() {
             self.again.extend(self.running.into_values().map(|member| member.options));
+            if let Some(Ok(file)) = followed.map(ClusterFile::load) {
+                self.again.retain(|it| file.node(it.name).is_some());
+            }
             self.again.sort_by_key(|it| it.name);
             return Ok(self.again);
         }

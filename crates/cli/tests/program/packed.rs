@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs};
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
 use crate::{
     harness::{Site, eventually},
@@ -61,6 +61,32 @@ fn a_secure_packed_cluster_changes_its_lanes_and_shrinks_and_grows() {
     assert_eq!(site.pid("rep-0-0"), site.pid("rep-2-0"));
     assert_ne!(site.pid("rep-0-0"), site.pid("rep-1-0"));
     site.expect(0, "verify");
+}
+
+#[test]
+fn a_process_restarts_when_a_folder_is_swapped_and_goes_on_without_a_replica_that_is_replaced() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT --packed");
+    let pid = site.pid("rep-0-1");
+    let logged = |text| {
+        fs::read_to_string(site.path("shop/logs/packed-0-1.log")).unwrap().matches(text).count()
+    };
+    let _new = under_load(&site, || {
+        fs::rename(site.path("shop/rep-0-1"), site.path("former")).unwrap();
+        fs::create_dir(site.path("shop/rep-0-1")).unwrap();
+        eventually(|| logged("serves clients") == 4);
+        ["rep-0-1", "rep-1-1"].into_iter().for_each(|it| site.await_serving(it));
+
+        kill_process(pid, Signal::STOP).unwrap();
+        let flags = format!("--port {} --cluster shop/cluster.toml --dir new", site.port + 26);
+        let new = site.spawn(&format!("replace rep-1-1 --host 127.0.0.2 {flags}"));
+        site.await_serving("rep-1-1");
+        kill_process(pid, Signal::CONT).unwrap();
+        eventually(|| logged("rep-1-1 has stopped, and the other replicas go on") == 1);
+        site.await_serving("rep-0-1");
+        new
+    });
+    assert_eq!((site.pid("rep-0-1"), logged("has been replaced by the machine")), (pid, 1));
 }
 
 #[test]

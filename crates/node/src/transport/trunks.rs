@@ -172,16 +172,14 @@ impl Trunks {
 
 fn write(trunk: &Trunk, now: Time) -> io::Result<Time> {
     let mut state = trunk.lock();
-    if state.is_broken || !state.has_channels() {
-        return Err(io::Error::other("it has no channel, or is too far behind"));
-    }
     if mem::take(&mut state.has_fresh) {
         state.is_counted = false;
     }
-    let one_way = state.one_way;
+    let (one_way, is_of_use) = (state.one_way, state.has_channels() && !state.is_broken);
     drop(state);
     let (_, due) = trunk.link.lock().advance_delay(now, one_way);
-    trunk.link.flush().map(|()| due)
+    trunk.link.flush()?;
+    is_of_use.then_some(due).ok_or_else(|| io::Error::other("it has no channel, or is clogged"))
 }
 
 impl Open {
