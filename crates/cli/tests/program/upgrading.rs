@@ -64,6 +64,21 @@ fn clients_and_the_backup_go_on_through_an_upgrade() {
 }
 
 #[test]
+fn replicas_share_a_process_only_once_the_upgrade_is_finalised() {
+    let (site, up) = unfinalised();
+    assert!(up.stop(Signal::TERM));
+    for line in ["up --dir shop --packed", "node --dir shop --name rep-0-0 --name rep-1-0"] {
+        site.expect_error(line, "run each replica in a process of its own until");
+    }
+    let up = site.up("up --dir shop");
+    site.expect(0, "upgrade finalise");
+    assert_all_have_format(&site, FORMAT_VERSION);
+    assert!(up.stop(Signal::TERM));
+    let _up = site.up("up --dir shop --packed");
+    assert!(site.expect(0, "get coins").out.contains('5'));
+}
+
+#[test]
 fn nodes_that_were_away_at_the_close_learn_of_it_from_upgraded_peers() {
     let (site, _up) = unfinalised();
     let runtime = tokio::runtime::Runtime::new().unwrap();
