@@ -98,7 +98,7 @@ drivers: all-targets
 	cd examples/marketplace && npm ci --no-audit --no-fund --loglevel=error
 
 # The quick reproductions of bugs that are fixed.
-test-bugs: drivers rocksdb-reader
+test-bugs: drivers previous-program rocksdb-reader
 	@tools/setup.sh python openssl
 	target/python/bin/python tests/bugs/run target/release/lockstep --quick --cores $$(( $$(nproc) > 1 ? 2 : 1 )) --seconds 300
 
