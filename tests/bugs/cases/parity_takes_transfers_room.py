@@ -26,7 +26,10 @@ for name in cluster.replicas:
     ballast = bytes(disk.f_bavail * disk.f_frsize - (FREE_KIB << 10))
     Path(f"{cluster.dir}/{name}/ballast").write_bytes(ballast)
 harness.BINARY = BINARY
-cluster.restart_cold()
+for name in cluster.names:
+    cluster.kill(name)
+    cluster.start(name)
+    assert cluster.ready(name)
 cluster.command("upgrade", "finalise", check=True, timeout=60)
 assert cluster.ready(*cluster.names, seconds=30)
 cluster.kill(LOST)

@@ -8,14 +8,13 @@ import atexit
 import os
 import subprocess
 
-import hosts
 from common import BINARY, CONTROL, conclude, old, until, word
 from hosts import Hosts, ask
 from reader import put, reboot
 
-hosts.BINARY = old("40f6e8df")
-restorer = hosts.BINARY if os.environ.get("RESTORER") == "old" else BINARY
-c = Hosts(1, 1)
+OLD = old("40f6e8df")
+restorer = OLD if os.environ.get("RESTORER") == "old" else BINARY
+c = Hosts(1, 1, program=OLD)
 names, port = list(c.ports), c.ports["seq-0-0"]
 
 

@@ -10,13 +10,11 @@ import os
 import signal
 import time
 
-import hosts
 from common import BINARY, CONTROL, conclude, old, until
 from hosts import Hosts
 
 IS_EMPTIED = os.environ.get("CASE") == "emptied"
-hosts.BINARY = BINARY if IS_EMPTIED else old("40f6e8df")
-c = Hosts(2, 1)
+c = Hosts(2, 1, program=BINARY if IS_EMPTIED else old("40f6e8df"))
 
 
 def builds():
@@ -28,7 +26,7 @@ def builds():
 assert not IS_EMPTIED or until(lambda: builds()["upgrade"] == "none", 60)
 if not CONTROL:
     c.resize("--partitions", 1)
-hosts.BINARY = c.program = BINARY
+c.usual = c.program = BINARY
 for name in ["rep-1-0"] if IS_EMPTIED else list(c.ports):
     c.kill(name, how=signal.SIGTERM)
     if IS_EMPTIED:
