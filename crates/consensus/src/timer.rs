@@ -195,6 +195,12 @@ impl ElectionTimer {
     /// Restarts the timeout for an election whose votes are being written.
     pub fn await_votes(&mut self, now: Time) {
         self.reset(now);
+        self.allow_for_votes();
+    }
+
+    /// Another member is about to write its vote. The timeout does not restart, or a member that can send and
+    /// not hear would keep all others from campaigning.
+    pub fn allow_for_votes(&mut self) {
         self.awaits_votes = true;
     }
 
