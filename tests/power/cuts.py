@@ -41,6 +41,7 @@ class Cluster:
         self.shim = self.root / "synced.so"
         self.env = {"LD_PRELOAD": str(self.shim), "SYNCED": str(self.synced)}
         self.env["UNSYNCED"] = args.unsynced
+        self.env["LOG_SYNC_US"] = "30000" if args.slow_syncs else "2000"
         subprocess.run(["cc", "-shared", "-fPIC", "-o", self.shim, HERE / "synced.c"], check=True)
 
     def start(self) -> None:
@@ -141,6 +142,7 @@ def main() -> None:
         flags.add_argument(f"--{name}", type=int, default=default)
     flags.add_argument("--unsynced", default="", help="never sync such files: .sst must fail")
     flags.add_argument("--change-lanes", action="store_true", help="cut during changes of lanes")
+    flags.add_argument("--slow-syncs", action="store_true", help="make the logs' syncs overlap")
     args = flags.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     cluster = Cluster(args)

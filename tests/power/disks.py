@@ -74,7 +74,8 @@ class Disks:
 
     def lose_tail(self, data: Path) -> None:
         notes = (data / "end").read_bytes()
-        number, start = max(struct.unpack_from("<QQ", notes, at + 4) for at in (0, 2 * BLOCK_BYTES))
+        slots = range(0, len(notes), 2 * BLOCK_BYTES)
+        number, start = max(struct.unpack_from("<QQ", notes, at + 4) for at in slots)
         path = next((it for it in data.glob("[0-9]*") if int(it.stem) == number), None)
         if not path:
             assert self.are_lanes_changing, "only a log that is being founded or deleted has no end"

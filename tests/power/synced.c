@@ -1,6 +1,6 @@
 // Preloaded into every node. Keeps in $SYNCED what a disk would hold after a power cut: for each
 // inode, a file's bytes or a folder's names as of its last sync. Syncs of files whose names contain
-// $UNSYNCED are ignored.
+// $UNSYNCED are ignored. A log's sync takes up to $LOG_SYNC_US.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <fcntl.h>
@@ -51,7 +51,8 @@ int fsync(int fd) {
     int is_log = dirty.fd == fd && strstr(name, "/seq-");
     int source = open(path, O_RDONLY), copy = is_log ? open(kept, O_WRONLY) : -1;
     // Slow syncs make it likely that a cut falls within a commit.
-    usleep(rand() % (copy < 0 ? 40000 : 2000));
+    const char *log_us = getenv("LOG_SYNC_US");
+    usleep(rand() % (copy < 0 ? 40000 : log_us ? atoi(log_us) : 2000));
     if (copy >= 0) {
         copy_dirty_blocks(source, copy);
     } else {

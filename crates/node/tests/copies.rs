@@ -89,7 +89,7 @@ impl Node {
                 received.for_each(|(from, message)| core.receive(now, from, message));
                 let mut effects = lockstep_sequencer::Effects::default();
                 core.poll(now, &mut effects).unwrap();
-                core.synced(now, effects.writes.len());
+                core.synced(now, &Vec::from_iter(effects.writes.iter().map(|write| write.log)));
                 answers.extend(effects.answers);
                 effects.messages
             }

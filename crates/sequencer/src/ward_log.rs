@@ -22,8 +22,9 @@ use lockstep_model::{
 
 use crate::{assemble::Held, context::Context};
 
-/// A write takes no more parts once it is this large, so that a backlog is stored step by step.
-const MAX_WRITE_BYTES: usize = 16 << 20;
+/// No more parts are written while this much waits for the disk, so that a backlog is stored step by step.
+const MAX_WRITING_BYTES: usize = 16 << 20;
+const MAX_WRITES: usize = 32;
 
 /// A whole entry of the ward, as it is stored. The store keeps its entries in memory, so the deputy
 /// shares their bytes and decodes them only on request.
@@ -62,9 +63,9 @@ pub struct WardLog {
     indexes: VecDeque<u64>,
     /// The highest of those so far.
     highest: u64,
-    /// The parts of the copy that wait for a write, and those of the write that is under way.
+    /// The parts of the copy that wait for a write, and the parts and the size of each write that is under way.
     unwritten: BTreeMap<(u64, Digest), EntryId>,
-    writing: Vec<EntryId>,
+    writing: VecDeque<(Vec<EntryId>, usize)>,
     /// The best part that is durable.
     newest: EntryId,
 }
@@ -78,9 +79,9 @@ impl WardLog {
         for Entry { data, .. } in stored.entries {
             let part = StoredPart::new(&decode(&data), data);
             ward_log.append(part.id);
+            ward_log.synced(part.id);
             copy.insert((part.id.index, part.id.hash), part);
         }
-        ward_log.synced();
         ward_log
     }
 
@@ -95,50 +96,55 @@ impl WardLog {
 
     /// Whether all that the copy has up to the ward's `index` is durable.
     pub fn is_durable_through(&self, index: u64) -> bool {
-        let mut firsts = self.writing.first().into_iter().chain(self.unwritten.values().next());
+        let writing = self.writing.iter().filter_map(|(parts, _)| parts.first());
+        let mut firsts = writing.chain(self.unwritten.values().next());
         firsts.all(|it| it.index > index)
     }
 
-    /// Stores the next parts, and drops those up to the ward's index `trimmed`. There is one write
-    /// at a time.
+    /// Stores the next parts, and drops those up to the ward's index `trimmed`.
     pub fn poll(&mut self, copy: &Held<StoredPart>, trimmed: u64, context: &mut Context) {
         while self.unwritten.first_key_value().is_some_and(|(key, _)| key.0 <= trimmed) {
             self.unwritten.pop_first();
         }
-        if context.unsynced.iter().any(|(log, _)| *log == self.log) {
+        let unsynced = context.unsynced.iter().filter(|(log, _)| *log == self.log).count();
+        while self.writing.len() > unsynced
+            && let Some((parts, _)) = self.writing.pop_front()
+        {
+            parts.into_iter().for_each(|id| self.synced(id));
+        }
+        if unsynced >= MAX_WRITES {
             return;
         }
-        self.synced();
         self.highest = self.highest.max(trimmed);
         let former_base = self.base;
         while self.indexes.pop_front_if(|index| *index <= trimmed).is_some() {
             self.base += 1;
         }
-        let entries = self.next_entries(copy);
+        let (parts, entries): (_, Vec<_>) = self.next_entries(copy).into_iter().unzip();
         let base =
             (self.base > former_base).then(|| EntryId { index: self.base, ..EntryId::default() });
         if base.is_some() || !entries.is_empty() {
+            self.writing.push_back((parts, entries.iter().map(|it| it.data.len()).sum()));
             context.write(LogWrite { log: self.log, vote: None, clear: false, base, entries });
         }
     }
 
-    fn synced(&mut self) {
-        for id in self.writing.drain(..) {
-            if id.rank() > self.newest.rank() {
-                self.newest = id;
-            }
+    fn synced(&mut self, id: EntryId) {
+        if id.rank() > self.newest.rank() {
+            self.newest = id;
         }
     }
 
-    fn next_entries(&mut self, copy: &Held<StoredPart>) -> Vec<Entry> {
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        while bytes < MAX_WRITE_BYTES
+    fn next_entries(&mut self, copy: &Held<StoredPart>) -> Vec<(EntryId, Entry)> {
+        let mut entries = Vec::new();
+        let mut bytes: usize = self.writing.iter().map(|(_, bytes)| bytes).sum();
+        while bytes < MAX_WRITING_BYTES
             && let Some(next) = self.unwritten.first_entry()
             && next.key().0 <= self.highest + 1
         {
             let StoredPart { id, data, .. } = &copy[&next.remove_entry().0];
             bytes += data.len();
-            entries.push(Entry { index: self.append(*id), term: 0, data: data.clone() });
+            entries.push((*id, Entry { index: self.append(*id), term: 0, data: data.clone() }));
         }
         entries
     }
@@ -147,7 +153,6 @@ impl WardLog {
     fn append(&mut self, id: EntryId) -> u64 {
         self.indexes.push_back(id.index);
         self.highest = self.highest.max(id.index);
-        self.writing.push(id);
         self.base + self.indexes.len() as u64
     }
 }

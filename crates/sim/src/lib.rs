@@ -42,6 +42,7 @@ mod stages;
 mod state_disk;
 mod streams;
 mod sweep;
+mod syncs;
 mod tally;
 mod traffic;
 mod wall_clock;

@@ -56,6 +56,10 @@ impl LogDisk {
         self.unsynced.len()
     }
 
+    pub fn oldest_unsynced(&self, writes: usize) -> impl Iterator<Item = &LogWrite> {
+        self.unsynced.iter().take(writes).map(|(write, _)| write)
+    }
+
     /// Makes the oldest `writes` durable.
     pub fn sync(&mut self, writes: usize) {
         for (write, ids) in self.unsynced.drain(..writes) {

@@ -40,6 +40,10 @@ impl World {
         (self.now < until).then_some(slowness)
     }
 
+    pub(crate) fn has_slow_disk(&self, node: NodeId) -> bool {
+        matches!(self.slowness(node), Some(Slowness::Disk(_)))
+    }
+
     pub(crate) fn extra_disk_us(&mut self, node: NodeId) -> Micros {
         let Some(Slowness::Disk(extra_us)) = self.slowness(node) else { return 0 };
         self.dice_of(Stream::Disk, node).between(extra_us / 2, extra_us)

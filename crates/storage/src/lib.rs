@@ -21,6 +21,6 @@ pub use change_log::ChangeFiles;
 pub use folder::{Folder, FolderError, Identity};
 pub use format_stamp::{FormatStamp, Formats};
 pub use locked_dir::LockedDir;
-pub use log::LogStore;
+pub use log::{DetachedStep, Finished, LogStore, Progress, Step};
 pub use retired_logs::RetiredLogs;
 pub use state::TableStore;

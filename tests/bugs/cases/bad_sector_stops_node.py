@@ -31,7 +31,8 @@ def end_of_log(folder):
     """The block that a start writes again, from the copy in the note of the log's end."""
     with open(f"{folder}/data/end", "rb") as file:
         slots = file.read()
-    number, offset = max(struct.unpack_from("<QQ", slots, at + 4) for at in (0, 2 * SECTOR))
+    starts = range(0, len(slots), 2 * SECTOR)
+    number, offset = max(struct.unpack_from("<QQ", slots, at + 4) for at in starts)
     return f"{folder}/data/{number:012}.log", offset // SECTOR
 
 

@@ -169,15 +169,18 @@ impl Sequencer {
         self.config_changes.propose(config, &self.chain, &mut self.context)
     }
 
-    /// The oldest `writes` outstanding writes are now durable.
-    pub fn synced(&mut self, now: Time, writes: usize) {
+    /// For each of `logs`, its oldest outstanding write is now durable.
+    pub fn synced(&mut self, now: Time, logs: &[LogId]) {
         self.context.now = now;
-        let mut done = self.context.unsynced.iter().take(writes);
-        if let Some(&(_, began)) = done.find(|(log, _)| *log == LogId::Lane) {
-            self.speed.synced(now - began);
-        }
-        for _ in 0..writes {
-            let (log, _) = self.context.unsynced.pop_front().expect("a write was outstanding");
+        let mut is_timed = false;
+        for &log in logs {
+            let unsynced = &mut self.context.unsynced;
+            let oldest = unsynced.iter().position(|(it, _)| *it == log);
+            let (_, began) =
+                oldest.and_then(|it| unsynced.remove(it)).expect("a write was outstanding");
+            if log == LogId::Lane && !std::mem::replace(&mut is_timed, true) {
+                self.speed.synced(now - began);
+            }
             let group = match log {
                 LogId::Lane => &mut self.lane.group,
                 LogId::Epochs => {

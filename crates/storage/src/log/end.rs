@@ -5,16 +5,18 @@
 //! end noted here and synced. A bad record before the durable end is damage. One after it is torn.
 //!
 //! A disk writes whole blocks, and a power cut may spoil all of one that is being written. A record
-//! usually begins in the block where earlier ones end. So the note also holds the acknowledged bytes of
-//! that block, its *tail*, and recovery puts them back. Notes go to two slots in turn.
+//! may begin in the block where earlier ones end. So the note also holds the acknowledged bytes of
+//! that block, its *tail*, and recovery puts them back.
 //!
 //! A record that [may be lost unseen](lockstep_model::store::LogWrite::may_be_lost_unseen) skips the second
 //! step. It is padded to a block's end instead, so it needs no copy of its tail. If such records are the
 //! log's last, damage to them passes for a torn write. The next note covers them too.
 //!
-//! A slot is written only once the record that it describes is synced. So a torn slot always has an
-//! unpadded record to show for it, beyond the other slot's end. A bad slot without one is damage, which
-//! may have taken the last record too.
+//! Every other record has a note of its own, and notes go to a ring of slots in turn. A power cut may tear all
+//! the notes that are under way, which lie within one half of the ring. A slot is written only once its record and
+//! all earlier ones are synced. So if the `k`th slot after the newest sound one is torn, `k` unpadded records
+//! lie beyond that sound one's end. If they do not, the bad slot is damage, which may have taken the last
+//! record too. A bad slot in the half of the ring before the newest held an older note, and is only repaired.
 //!
 //! Invariant: no write touches a block that holds the only copy of an acknowledged byte, or the only
 //! note of where the earlier noted records end.
@@ -28,10 +30,13 @@ use crate::files::{self, disk_fault};
 
 /// A slot holds a CRC-32 of the rest, the segment's number, the offset, and the tail.
 pub const SLOT_BYTES: usize = 2 * BLOCK_BYTES;
+/// Enough for an epoch every 5 ms, with syncs of 60 ms.
+pub const MAX_NOTES_UNDER_WAY: usize = 12;
+const SLOTS: usize = 2 * MAX_NOTES_UNDER_WAY;
 pub const NAME: &str = "end";
 
 /// The default is that of a log with no records.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct End {
     pub segment: u64,
     pub offset: u64,
@@ -39,15 +44,21 @@ pub struct End {
 }
 
 pub struct EndFile {
-    file: File,
-    writer: BlockWriter,
+    pub(super) file: File,
     pub(super) newest_slot: usize,
+    /// The newest note that has been begun.
     pub end: End,
-    /// Whether one of the slots was unreadable when the file was opened.
-    pub had_bad_slot: bool,
+    /// For each slot that was unreadable when the file was opened: how far it lay after the newest.
+    bad_slots: Vec<usize>,
 }
 
 impl End {
+    /// The end of a log whose last record ends `bytes`. Those are at `offset`, the start of a block.
+    pub fn of(segment: u64, offset: u64, bytes: &[u8]) -> End {
+        let tail = bytes[bytes.len() - bytes.len() % BLOCK_BYTES..].into();
+        End { segment, offset: offset + bytes.len() as u64, tail }
+    }
+
     /// Puts the tail back into what was read of a segment, unless that ends before the tail's block.
     /// Returns the tail's place if that changed anything.
     pub fn mend(&self, segment: u64, file: &mut Vec<u8>) -> Option<Range<usize>> {
@@ -97,42 +108,61 @@ impl EndFile {
             Err(_) => {
                 let mut slot = End::default().encode();
                 slot.resize(SLOT_BYTES, 0);
-                let new = slot.repeat(2);
+                let new = slot.repeat(SLOTS);
                 files::replace(&path, "new", files::USUAL_MODE, &new).map(|()| new)
             }
             Ok(stored) => Ok(stored),
         };
         let stored = stored.map_err(disk_fault(&path))?;
-        let slots = stored.chunks(SLOT_BYTES).take(2).enumerate();
-        let sound: Vec<_> =
-            slots.filter_map(|(slot, bytes)| Some((slot, End::decode(bytes)?))).collect();
-        let had_bad_slot = sound.len() < 2;
-        let (newest_slot, end) = sound
-            .into_iter()
-            .max_by_key(|(_, end)| (end.segment, end.offset))
-            .ok_or_else(corrupt)?;
+        let ends = (0..SLOTS).map(|slot| End::decode(stored.get(slot * SLOT_BYTES..)?));
+        let ends = Vec::from_iter(ends);
+        let sound = ends.iter().enumerate().filter_map(|(slot, end)| Some((slot, end.as_ref()?)));
+        let (newest_slot, end) =
+            sound.max_by_key(|(_, end)| (end.segment, end.offset)).ok_or_else(corrupt)?;
+        let is_bad = |distance: &usize| ends[(newest_slot + distance) % SLOTS].is_none();
+        let bad_slots = (1..SLOTS).filter(is_bad).collect();
         let file = File::options().write(true).open(&path).map_err(disk_fault(&path))?;
         blocks::bypass_cache(&file);
-        Ok(EndFile { file, writer: BlockWriter::default(), newest_slot, end, had_bad_slot })
+        Ok(EndFile { file, newest_slot, end: end.clone(), bad_slots })
     }
 
-    /// Durably notes that the log now ends with `bytes`, which are at `offset` and have been synced.
-    /// They follow the former end, or begin at a block's start.
-    pub fn advance(&mut self, segment: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let end = &mut self.end;
-        let former = (end.segment, end.offset);
-        (end.segment, end.offset) = (segment, offset + bytes.len() as u64);
-        let tail_bytes = end.offset as usize % BLOCK_BYTES;
-        if tail_bytes <= bytes.len() {
-            end.tail.clear();
-        }
-        end.tail.extend_from_slice(&bytes[bytes.len().saturating_sub(tail_bytes)..]);
-        assert_eq!(end.tail.len(), tail_bytes, "records are written without gaps");
-
-        // A start may note the same end again. It goes where it was, so that the other slot stays behind.
-        if former != (end.segment, end.offset) {
-            self.newest_slot = 1 - self.newest_slot;
-        }
-        self.writer.write(&self.file, (self.newest_slot * SLOT_BYTES) as u64, &end.encode())
+    /// Whether a power cut explains the bad slots, if so many unpadded records lie beyond the durable end.
+    pub fn is_at_worst_torn(&self, unnoted: usize) -> bool {
+        let distances = self.bad_slots.iter().copied();
+        let ahead = distances.clone().filter(|&it| it <= MAX_NOTES_UNDER_WAY).max().unwrap_or(0);
+        let behind = distances.filter(|&it| it > MAX_NOTES_UNDER_WAY).min().map(|it| SLOTS - it);
+        ahead <= unnoted && behind.is_none_or(|behind| behind + ahead < MAX_NOTES_UNDER_WAY)
     }
+
+    /// Makes every slot sound, and notes the synced records that lack a note. Each state on the way is one
+    /// that [`EndFile::is_at_worst_torn`] accepts.
+    pub fn settle(&mut self, unnoted: &[End]) -> io::Result<()> {
+        let mut writer = BlockWriter::default();
+        for distance in std::mem::take(&mut self.bad_slots) {
+            if distance > MAX_NOTES_UNDER_WAY {
+                let offset = offset_of(self.newest_slot + distance);
+                writer.write(&self.file, offset, &End::default().encode())?;
+            }
+        }
+        // The newest note was read back, but its sync may have failed.
+        if self.end.segment > 0 && unnoted.is_empty() {
+            writer.write(&self.file, offset_of(self.newest_slot), &self.end.encode())?;
+        }
+        for end in unnoted {
+            let (offset, bytes) = self.place(end);
+            writer.write(&self.file, offset, &bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Takes the next slot for the note of a record that is stored. Returns where to write what.
+    pub fn place(&mut self, end: &End) -> (u64, Vec<u8>) {
+        self.newest_slot = (self.newest_slot + 1) % SLOTS;
+        self.end.clone_from(end);
+        (offset_of(self.newest_slot), end.encode())
+    }
+}
+
+fn offset_of(slot: usize) -> u64 {
+    (slot % SLOTS * SLOT_BYTES) as u64
 }

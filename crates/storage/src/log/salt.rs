@@ -18,6 +18,8 @@ use crate::{
     sealed,
 };
 
+const OVERLAPS: u64 = 1 << 63;
+
 #[derive(Clone, Copy)]
 pub struct Salt(u128);
 
@@ -44,5 +46,18 @@ impl Salt {
     /// What the record at this offset of this segment begins with.
     pub fn address(self, segment: u64, offset: u64) -> [u8; 16] {
         ((u128::from(segment) << 64 | u128::from(offset)) ^ self.0).to_le_bytes()
+    }
+
+    /// What a record begins with that was begun before the one that ends at `previous_end` was finished.
+    pub fn overlapping_address(self, segment: u64, previous_end: u64) -> [u8; 16] {
+        self.address(segment, previous_end | OVERLAPS)
+    }
+
+    /// Whether `bytes` begin with any such address of this segment.
+    pub fn is_overlapping_address(self, segment: u64, bytes: &[u8]) -> bool {
+        bytes.first_chunk().is_some_and(|&address| {
+            let address = u128::from_le_bytes(address) ^ self.0;
+            (address >> 64) as u64 == segment && address as u64 & OVERLAPS != 0
+        })
     }
 }

@@ -14,9 +14,9 @@ use super::*;
 
 const TINY_SEGMENT_BYTES: u64 = 1024;
 
-type Logs = [StoredLog; 4];
+pub type Logs = [StoredLog; 4];
 
-fn open(dir: &Path) -> Result<(LogStore, Logs), Fault> {
+pub fn open(dir: &Path) -> Result<(LogStore, Logs), Fault> {
     let (store, lane, epochs) = LogStore::open_with(dir, TINY_SEGMENT_BYTES)?;
     let [first_ward, second_ward] = store.ward_logs();
     Ok((store, [lane, epochs, first_ward, second_ward]))
@@ -35,7 +35,7 @@ fn base(index: u64) -> Option<EntryId> {
 }
 
 /// Anything that Raft might do next: vote, append, overwrite a suffix, trim, or start afresh.
-fn any_write(logs: &Logs, rng: &mut Rng) -> LogWrite {
+pub fn any_write(logs: &Logs, rng: &mut Rng) -> LogWrite {
     let id = LogId::ALL.get(rng.usize(..6)).copied().unwrap_or(LogId::Lane);
     let log = &logs[id as usize];
     let (mut first, mut last) = (log.base.index, log.base.index + log.entries.len() as u64);
@@ -131,7 +131,7 @@ proptest! {
         // Any part of the write may miss the disk, even its beginning.
         let mut bytes = Vec::new();
         let writes = vec![any_write(&logs, rng)].into();
-        Record { opening, writes }.encode(salt, (number, offset), true, &mut bytes);
+        Record { opening, writes }.encode(salt.address(number, offset), true, &mut bytes);
         let from = rng.usize(..bytes.len());
         let missed = from..rng.usize(from + 1..=bytes.len());
         bytes[missed].iter_mut().for_each(|byte| *byte = !*byte);
@@ -243,8 +243,7 @@ fn large_batches_take_less_room_if_they_repeat_and_come_back_as_they_were() {
             let mut stored = Vec::new();
             let writes = std::slice::from_ref(&write);
             Record { opening: None, writes: writes.into() }.encode(
-                store.salt,
-                (1, 0),
+                store.salt.address(1, 0),
                 true,
                 &mut stored,
             );

@@ -1,0 +1,68 @@
+//! How many syncs to have under way at once.
+//!
+//! A network volume takes many writes at once, each as quickly as one alone. A throttled or spinning disk takes
+//! them in turn, and there each further sync only delays the rest, where waiting would have let them share one.
+//! As in TCP Vegas, the two are told apart by delay: the limit grows while syncs take about as long as one alone.
+
+use std::time::Duration;
+
+/// A quicker sync is over before the next write comes, so other threads would only cost CPU.
+const MIN_OVERLAPPED_SYNC: Duration = Duration::from_millis(2);
+/// Each takes a thread and a descriptor.
+const MAX_SYNCS: usize = 32;
+
+#[derive(Default)]
+pub struct Depth {
+    /// How many may be under way beside the first.
+    extra: usize,
+    /// Moving averages of all syncs, and of those that ran alone.
+    usual: Duration,
+    alone: Duration,
+}
+
+impl Depth {
+    pub fn limit(&self) -> usize {
+        1 + self.extra
+    }
+
+    pub fn is_disk_quick(&self) -> bool {
+        self.usual < MIN_OVERLAPPED_SYNC
+    }
+
+    pub fn record(&mut self, took: Duration, was_alone: bool) {
+        // One hiccup of a quick disk must not count as a slow disk.
+        let took = took.min(4 * self.usual.max(MIN_OVERLAPPED_SYNC / 2));
+        let blend = |average: Duration| (average * 3 + took) / 4;
+        self.usual = blend(self.usual);
+        self.alone = if was_alone { blend(self.alone) } else { self.alone.min(self.usual) };
+        self.extra = match () {
+            () if self.is_disk_quick() => 0,
+            () if self.usual > self.alone * 3 / 2 => self.extra / 2,
+            () => (self.extra + 1).min(MAX_SYNCS - 1),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The mean limit on a disk that always has work, and whose syncs take so long at each depth.
+    fn mean_limit(depth: &mut Depth, sync_us: impl Fn(u64) -> u64) -> usize {
+        let limits = (0..1100).map(|_| {
+            let limit = depth.limit();
+            depth.record(Duration::from_micros(sync_us(limit as u64)), limit == 1);
+            limit
+        });
+        Vec::from_iter(limits)[100..].iter().sum::<usize>() / 1000
+    }
+
+    #[test]
+    fn syncs_overlap_only_on_a_slow_disk_that_takes_them_at_once() {
+        let depth = &mut Depth::default();
+        assert_eq!(mean_limit(depth, |_| 300), 1);
+        assert_eq!(mean_limit(depth, |_| 50_000), MAX_SYNCS);
+        assert_eq!(mean_limit(depth, |_| 300), 1);
+        assert!(mean_limit(depth, |under_way| 10_000 * under_way) <= 2);
+    }
+}
