@@ -346,13 +346,14 @@ impl Client {
     /// Asks every node at once, and reports on each in the order of [`Client::cluster`].
     pub async fn statuses(&self, timeout: Duration) -> Vec<NodeReport> {
         loop {
-            let known = (self.nodes.replacements(), self.nodes.shape_version());
             let ask = async |(node, channel)| {
                 let status = self.nodes.status(&mut Stub::new(channel), timeout).await;
                 NodeReport { node, status: status.map_err(|status| explain(&status)) }
             };
             let reports = self.nodes.ask_all(ask).await;
-            if (self.nodes.replacements(), self.nodes.shape_version()) == known {
+            // Only other nodes are worth another round: slots may move for hours.
+            let places = self.nodes.places.read().unwrap();
+            if reports.iter().map(|it| &it.node).eq(places.iter().map(|it| &it.node)) {
                 return reports;
             }
         }

@@ -306,6 +306,18 @@ async fn hashes_do_not_pass_under_a_slot_map_that_is_older_than_their_epoch() {
     assert!(error.to_string().contains("a resize has overtaken"), "{error}");
 }
 
+/// Beside a silent node each round takes a whole timeout, in which a resize has always moved another slot.
+#[tokio::test]
+async fn statuses_do_not_wait_for_slots_to_stop_moving() {
+    const MOVES: u32 = 100;
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client(Options::default()).await;
+    cluster.move_slots("rep-0-0", MOVES);
+    client.statuses(Duration::from_secs(10)).await;
+    let followed = client.latest_cluster().shape_version;
+    assert!((1..MOVES).contains(&followed), "it waited for {followed} moves");
+}
+
 /// Like those of 0.2.0, these nodes do not name themselves in their responses.
 #[tokio::test]
 async fn a_node_at_a_dead_siblings_address_is_not_counted_twice() {

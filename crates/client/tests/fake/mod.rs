@@ -53,6 +53,8 @@ struct State {
     /// What answers give as the history mark, and whether a call that presents it is refused.
     mark: (String, bool),
     delays_openings: bool,
+    /// Each status raises the shape's version, up to this.
+    last_shape_version: u32,
 }
 
 #[derive(Clone)]
@@ -158,6 +160,10 @@ impl Cluster {
 
     pub fn set_status(&self, name: &str, status: api::NodeStatus) {
         self.nodes[name].state.lock().unwrap().status = status;
+    }
+
+    pub fn move_slots(&self, name: &str, moves: u32) {
+        self.nodes[name].state.lock().unwrap().last_shape_version = moves;
     }
 
     pub fn set_mark(&self, mark: &str, is_lost: bool) {
@@ -289,7 +295,9 @@ impl lockstep_server::Lockstep for Node {
     }
 
     async fn describe(&self, _: Request<api::DescribeRequest>) -> Result<Response<api::Cluster>> {
-        Ok(Response::new(self.cluster.clone()))
+        let state = self.state.lock().unwrap();
+        let shape_version = state.status.shape_version.min(state.last_shape_version);
+        Ok(Response::new(api::Cluster { shape_version, ..self.cluster.clone() }))
     }
 
     async fn get_status(
@@ -300,13 +308,16 @@ impl lockstep_server::Lockstep for Node {
         if self.manner() == Manner::HangUp && !self.leader {
             return Err(Status::unavailable("dying"));
         }
-        self.state.lock().unwrap().questions_seen += usize::from(request.get_ref().time_only);
-        let log_time_ms = self.state.lock().unwrap().status_ms;
+        let mut state = self.state.lock().unwrap();
+        state.questions_seen += usize::from(request.get_ref().time_only);
+        if state.status.shape_version < state.last_shape_version {
+            state.status.shape_version += 1;
+        }
         let status = api::NodeStatus {
-            serving: self.manner() != Manner::CutOff,
+            serving: state.manner != Manner::CutOff,
             lane_leader: self.leader,
-            log_time_ms,
-            ..self.state.lock().unwrap().status.clone()
+            log_time_ms: state.status_ms,
+            ..state.status.clone()
         };
         Ok(Response::new(status))
     }
