@@ -66,5 +66,6 @@ The log's threads took 0.074 and 0.075 against 0.067. It needs an idle machine.
 ## What remains
 
 - The p99 is one sync above the median. A new segment waits until no write is under way, and a trim needs a note, which holds up its log. Neither was traced.
-- The limit on a disk that takes syncs in turn has only a unit test.
+- **A disk that takes syncs in turn has become slower.** With a lock around the delay, the median went from 47 to 52 ms at 5 ms, and from 138 to 168 ms at 20 ms. The p99 went from 61 to 74, and from 180 to 264. That is one run each.
+  The limit probably keeps trying a second sync. It should wait longer after each try that fails.
 - At most 16 epochs may be uncommitted, so with a short tick and syncs of 50 ms, epochs will wait for that.
