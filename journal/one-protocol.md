@@ -39,6 +39,32 @@ All nodes and the benchmark shared **four cores of a busy machine**, whose load 
 The last row misses the target of 1.5 s. With 2 partitions, the close came within 0.14 s of the command, the restarts took 0.17 s, and the election 0.05 s more.
 The conversion adds about a dozen syncs to a replica's restart. As with a change of lanes, a replica also loads the records of its dated ids, and here it had only ten seconds' worth.
 
+## On separate machines
+
+`fcd08019` was restarted zone by zone with `f64f91cd` and 0.2.1 (`886f6d45`), and finalised under Kestrel's load, by [`tools/fleet`](../tools/fleet). One run each, with real syncs, on machines that lost 1.5 of their 8 cores to other tenants on average.
+Both final checks passed. **Both miss the target** of 1.5 s with no failed trade.
+
+| Partitions, lanes, servers | Trades/s | Commits in the seconds around it, in thousands | Longest wait | Failed |
+|---|---|---|---|---|
+| 12, 4, 12 | 24,000 | 23, 11, 0, 61, 25 | 2.6 s | none |
+| 200, 10, 30 | 400,000 | 389, 238, 0, 0, 0, 124, 294, 488, 548 | | 1,190,318: 1,064,917 as `client_full`, 113,973 unknown as `disconnected`, 11,428 others |
+
+With 200 partitions, by the nodes' logs, and counted from the last commits:
+
+| Seconds | Half of the nodes | 90% | The last |
+|---|---|---|---|
+| a replica hears that the era has closed (90 were sampled) | 1.1 | 1.2 | 1.2 |
+| a sequencer restarts | 1.5 | 1.9 | 2.3 |
+| it serves clients | 1.6 | 2.4 | 2.8 |
+| a replica has restored its checkpoint | 1.6 | 2.1 | 2.8 |
+
+The epoch log had a leader at 1.9 s, and another at 4.1 s. Commits began again at about 4 s.
+
+- The first 1.1 s, in which replicas store everything, is the previous program's. A checkpoint just before the pause would shorten it, and the command could ask for that.
+- The slowest machines need 1.2 s more than the median, for 21 restarts each.
+- What took the time between the last restart and the first commits was not traced. The first leader of the epoch log did not last.
+- A client's queue holds less than the pause's trades, so even a pause of 1.5 s may fail some at this rate.
+
 ## Tests
 
 `released.rs` upgrades the golden folders of formats 17 and 18. `upgrading.rs` has the nodes that were away, and empty folders. Half of the simulator's changes of lanes leave the stores as an upgrade does.

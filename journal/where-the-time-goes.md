@@ -88,3 +88,37 @@ The questions, for the same 34 machines and about a quarter of an hour:
 1. One machine's loopback makes a frame cheap. What do shared threads and one connection gain where a frame crosses a real network, in turn with `fcd08019`?
 2. Where does the time go then?
 3. How long does `upgrade finalise` stop 200 partitions? On one machine, 630 restarts would queue for its cores.
+
+`f64f91cd`, [packed](packed-replicas.md), against `fcd08019`, both without a profile, at 400,000 trades/s on other machines of the same kind. The least round trip was 2 ms. The generators were the four of six machines that lost least in a spin of 4 s.
+Each run had a new cluster, and the floor was timed just before it. Nothing failed, and every final check passed.
+
+| In this order | Median; p99, ms | CPU-s a million | Frames/s | Cores taken, of 8: mean; most | Floor: median; p99 | Generators late, p99 |
+|---|---|---|---|---|---|---|
+| `fcd08019` | 49; 186 | 165 | 334,000 | 1.9; 4.8 | 43; 93 | 43 |
+| packed | 51; 118 | 139 | 152,000 | 1.6; 4.4 | 30; 71 | 20 |
+| `fcd08019` | 39; 106 | 173 | 377,000 | 1.4; 4.6 | 34; 68 | 9 |
+| packed | 43; 100 | 145 | 151,000 | 1.6; 4.5 | 16; 23 | 8 |
+| `fcd08019` | 41; 158 | 172 | 368,000 | 1.5; 4.2 | 18; 40 | 22 |
+| packed | 40; 150 | 146 | 160,000 | 1.7; 4.8 | 24; 47 | 7 |
+
+**Packing saves 16% of the CPU and 57% of the frames, and no gain in the waits is shown.** Each packed p99 is lower than the run before it, but by less than the runs differ among themselves, and its generators were less late.
+
+| The second pair: mean; 90%; the last | `fcd08019` | Packed |
+|---|---|---|
+| cores: user time | 1.62; 1.94; 2.30 | 1.44; 1.81; 2.22 |
+| the kernel's | 1.67; 1.95; 2.25 | 1.50; 1.78; 1.89 |
+| idle, with a sync under way or not | 3.17; 4.27; 5.16 | 3.39; 4.73; 5.38 |
+| the replicas run | 1.38; 1.59; 1.82 | 1.14; 1.33; 1.78 |
+| they wait for a core | 2.51; 4.89; 5.61 | 0.70; 1.39; 2.67 |
+| the sequencer runs | 0.94; 1.29; 1.40 | 0.80; 1.21; 1.31 |
+| its loop waits for a core | 0.17; 0.29; 0.32 | 0.09; 0.14; 0.21 |
+| ms: the lane's commit | 9.2; 11.6; 19.5 | 10.3; 13.2; 23.3 |
+| the epoch | 15.9; 16.2; 18.0 | 19.5; 20.4; 20.5 |
+| slice, loan and answer | 3.1; 3.7; 4.0 | 4.6; 5.8; 6.2 |
+
+- **Wrong guess: that the queues for cores were in every stage.** They fell to a half or less, and the two commits did not move. Those wait for machines that other tenants hold, and for the slowest lane.
+- **Packing adds about 1.3 ms** to the slice and the answer, in all three pairs: twenty replicas share few threads, and their frames pass a thread of their own.
+- **What stands in the way of half the CPU:** the replicas' cores still take two thirds of their process, since all three replicas of a partition run every epoch as it comes. And 72,000 of the 151,000 frames still carry row sets, through three pipelines. Backups that trail address both.
+- **What stands in the way of 25 ms:** the epoch's stage, 16 to 26 ms on every lane. A crossing trade or a cut waits for the slowest lane, so one bad majority slows all ten.
+
+[The pause of the upgrade](one-protocol.md#on-separate-machines) answers the third question.

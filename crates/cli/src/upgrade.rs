@@ -35,7 +35,7 @@ pub struct Args {
 enum Step {
     /// Switch to the new build's format and behaviour. No node can go back afterwards
     ///
-    /// Every node must be running the new build. Transactions may wait for about a second, while the nodes restart by
+    /// Every node must be running the new build. Transactions may wait for a few seconds, while the nodes restart by
     /// themselves. If this is interrupted, run it again.
     #[command(alias = "finalize")]
     Finalise(Connection),
