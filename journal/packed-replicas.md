@@ -42,10 +42,34 @@ tools/experiment --partitions 20 --lanes 1 --packed --up='--delay-ms 1' -- --rat
 - **With 20 replicas in a process, shared threads save 25% of all CPU, and trunks 9% of the rest: 32% together.** The target was half.
 - **With four, nothing is saved in all.** The replicas save 16%, but nine sequencers take three fifths of the CPU, and took more. Probably they used the freed cores for more and smaller turns.
 - Beside a drop of 8,000/s, with 6,000 trades/s on 20 partitions, packing took the CPU from 306 and 259 to 193 and 185, and the frames from 38,000 and 31,000 to 8,800 and 8,900. The trades' p99 was 42 and 64 ms apart, and 33 twice when packed.
-- Not packed, three more pairs in the other order gave 221, 226 and 222, against 240, 225 and 222 before. So the default costs what it did.
+- Not packed, three more pairs in the other order gave 221, 226 and 222, against 240, 225 and 222 before. So we thought that the default cost what it did, but see [below](#on-a-quiet-machine).
 - **The waits prove nothing,** since they followed the generator's own lateness. Over all ten pairs of 20 and 12 partitions, the unpacked median was higher than before in seven. That needs a quiet machine.
 
-**Wrong guess: that the frames held most of the gain.** They fell by three quarters, but on loopback a frame is cheap beside the switch to another process and its cold caches. Between machines a frame costs more, so trunks may matter more there. That has not been measured.
+**Wrong guess: that the frames held most of the gain.** They fell by three quarters, but on loopback a frame is cheap beside the switch to another process and its cold caches. Between machines a frame costs more, so trunks may matter more there. [Thirty machines](where-the-time-goes.md#with-packed-replicas) then saved 16% in all.
+
+## On a quiet machine
+
+`fcd08019` and `fa03ed66` in turn, both without a profile, on an idle AMD EPYC of 32 cores. Runs of 12 s, and every check passed. Its cores waited for their host for 0.1 to 3.8% of the CPU time, most in the second run of `fcd08019`.
+
+```sh
+tools/experiment --partitions 36 --lanes 3 --up=--delay-ms=1 --server-cpus 0-25 --client-cpus 26-31 -- --players 720000 --rate 72000
+```
+
+| | CPU-s a million | Median, ms | p99, ms | Frames/s |
+|---|---|---|---|---|
+| `fcd08019` | 172, 195, 178 | 16.4, 20.1, 16.7 | 24, 40, 25 | 53,000 |
+| packed | 149, 155, 166 | 18.8, 19.1, 19.9 | 29, 30, 35 | 25,000 |
+| `fcd08019`, again | 172, 184, 169 | 16.3, 17.1, 16.0 | 24, 53, 24 | 53,000 |
+| not packed | **188, 195, 198** | 17.4, 17.7, 17.6 | 26, 30, 29 | 53,000 |
+
+| With `--drop-rate 60000 --drop-bots 0.3` | CPU-s a million | Trades' p99 | Trades failed | Claims' p99 | Claims refused, of 720,000 |
+|---|---|---|---|---|---|
+| `fcd08019` | 164, 167, 166 | 78, 113, 74 | none | | 25,851, 66,275, 8,364 |
+| packed | 156, 159, 165 | 41, 60, **423** | 0, 0, **3,151** | 60, 116 | 0, 0, 32,043 |
+
+- **The targets, half the CPU and 0.7 times the p99, are missed:** packing gives 0.87 and 1.19. Twelve replicas that share a thread finish a tick later than twelve that have one each.
+- **The default mode takes 13% more CPU than `fcd08019`** here. With two partitions at 125,000/s on eight cores it does not: 42, 39 and 38 against 44, 42 and 39, with p99s of 19, 15 and 15 against 22, 19 and 20.
+- **In one packed run of three beside the drop, ordinary trades failed.** No logs were kept, and it is not traced.
 
 ## Threads
 
