@@ -23,8 +23,8 @@ fn commit(world: &mut World, draft: Draft) {
 
 /// Gives the replies that carried a loan or a fragment of one, for each replica of a lender.
 /// Without `rehearsals`, the read runs several times as its allowance grows, each with its own loans, and all count together.
-/// With them it may still run twice, so the replies are counted for each run.
-fn replies_for_a_wide_read(mut scenario: Scenario, rehearsals: usize) -> f64 {
+/// With them its gateway may still send a second copy, so this also gives the number of runs.
+fn replies_for_a_wide_read(mut scenario: Scenario, rehearsals: usize) -> (f64, f64) {
     (scenario.costs.link_bytes_per_us, scenario.request_gap_us) = (10, 3600 * SECOND);
     let mut world = World::new(scenario);
     world.demand_serving();
@@ -44,8 +44,7 @@ fn replies_for_a_wide_read(mut scenario: Scenario, rehearsals: usize) -> f64 {
     let (before, after) = ((0..rehearsals).fold([0; 2], |_, _| read()), read());
     let [replies, loans] = [0, 1].map(|it| after[it] - before[it]);
     let lenders = TOPOLOGY.replicas().count() as u64 - 3;
-    let runs = if rehearsals > 0 { loans / lenders } else { 1 };
-    replies as f64 / (lenders * runs) as f64
+    (replies as f64 / lenders as f64, (loans / lenders) as f64)
 }
 
 fn scenario() -> Scenario {
@@ -54,7 +53,7 @@ fn scenario() -> Scenario {
 
 #[test]
 fn a_loan_that_is_only_queued_behind_others_is_not_sent_again() {
-    let replies = replies_for_a_wide_read(scenario(), 0);
+    let (replies, _) = replies_for_a_wide_read(scenario(), 0);
     assert!(replies < 0.5, "each loan was sent again {replies} times");
 }
 
@@ -64,8 +63,9 @@ fn a_loan_that_found_no_room_is_sent_again_once() {
     scenario.settings.memory.inbox_bytes = 1000;
     // One transaction alone may pass the inbox's share.
     scenario.kinds[Kind::Bulk] = 1;
-    let replies = replies_for_a_wide_read(scenario, 2);
-    assert!((0.5..=1.0).contains(&replies), "each loan was sent again {replies} times");
+    let (replies, runs) = replies_for_a_wide_read(scenario, 2);
+    // A second copy's loans may all find room.
+    assert!((0.5..=runs).contains(&replies), "{replies} replies for each lender in {runs} runs");
 }
 
 #[test]
