@@ -29,8 +29,8 @@ Of 500 stories, 16 failed in one of two redraws, besides three expected failures
 | `a_steady_tick…`, `followers_take_strides…`, `nobody_notices…` | 1 of 13 for the first | They count ticks or limit a failover in true time, on clocks up to a fifth fast or slow | Their clocks drift by a thousandth. The limits are the same |
 | `time_ignores_clocks_that_are_ahead…` | | Once every machine distrusts its wall clock, the time follows their uptimes, and it gained 250 ms | The same |
 | `the_logs_are_trimmed_while_two_lanes…` | 2 of 13 | An outcome overtook *saved* | Both count |
-| `a_pause_holds_up_only…` | 1 of 12 before, too | Presumably it paused the host of a crowd, which runs trades that do not name it | It pauses a partition that hosts none |
-| `a_loan_that_found_no_room…` | 2 of 17 | The read ran twice, and both runs' replies were added up | Replies are counted for each run |
+| `a_pause_holds_up_only…` | 1 of 12 before, too | Presumably it paused the host of a crowd, which runs trades that do not name it | It pauses a partition that hosts none. That did not help: [such a partition hosts the beats](bugs/h11-skew-and-drop.md) |
+| `a_loan_that_found_no_room…` | 2 of 17 | The read ran twice, and both runs' replies were added up | The upper bound counts for each run. The lower one does not, since a second copy's loans find room: for each run it failed 5 draws of 6 |
 | `a_record_that_expires…` | 2 of 13 | See below | A retention of 1.5 s for 7 s, and not 0.5 s for 3 s |
 
 **Purges break renewals.** The first guess was that a record's expiry began a queue that fed itself. The trace showed the queue growing from the first millisecond, in every draw.

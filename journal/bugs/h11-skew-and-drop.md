@@ -26,6 +26,11 @@ so their copies are not live. The gateways admit the requests again, and hold ba
 
 **What remains** follows from the trades that are ordered before the pause is noticed, and before their keys are reported as stuck. `paused_partition_under_zipf.py` allows 10%, and still fails.
 
+**Hosts do add waits, in some draws.** The 0.0% above held for those 24 pauses only. A beat runs as one bundle on a quiet partition, and if that is the one that pauses, it holds trades that do not name it.
+In a trace, three trades among players of partitions 0, 6, 9 and 10 were answered one hop after partition 3 woke, and the two busiest players waited for them. Hosting then left 24% of the trades unserved, and up to 31% in other draws.
+With partition 3 paused, the story's second pause showed such waits in 4 draws of 8. With partitions 0 and 1, as the story first had it, 1 draw of 8 did (5.7%, not traced).
+A wrong guess was that a host had answered a trade and not yet returned its rows: there was no such trade. Not fixed.
+
 **Tests.** `skew.rs`. Its second story runs format 17, where the held trades are still ordered.
 
 **Cost.** One kind of message. During an outage, a crossing may go through admission and wait for a beat once more.
