@@ -65,6 +65,23 @@ fn permitted(txn: &Txn) -> &Vec<Access> {
     }
 }
 
+/// A key that a call wants after a roll is found for it. Nothing that its caller declared may be lost meanwhile.
+fn follows_rolls(sent: &Txn, ran: &Txn) -> bool {
+    let (declared, set) = (&sent.read_write_set, &ran.read_write_set);
+    let keeps_declared = || match ran.discovery.of_keys() {
+        Discovery::Traced(_) => permitted(sent) == permitted(ran),
+        Discovery::Guessed(_) => {
+            let mut both = [&declared.accesses[..], &set.accesses].concat();
+            Access::normalize(&mut both);
+            both == set.accesses
+        }
+        _ => false,
+    };
+    ran.discovery != *ran.discovery.of_keys()
+        && (declared.request, declared.everywhere) == (set.request, set.everywhere)
+        && keeps_declared()
+}
+
 impl Audit {
     pub fn submitted(
         &mut self,
@@ -125,13 +142,10 @@ impl Audit {
                 let sent = &*sent;
                 let declared = ReadWriteSet { allowance, tenant, ..sent.read_write_set.clone() };
                 let is_recall = run.txn.op == Op::Recall && !run.took_effect;
-                // A key that a call wants after a roll is found for it.
-                let follows_rolls = run.txn.discovery != *run.txn.discovery.of_keys()
-                    && declared.request == run.txn.read_write_set.request;
                 is_recall
                     || sent.op == run.txn.op
                         && (sent.op.discovers()
-                            || follows_rolls
+                            || follows_rolls(sent, &run.txn)
                             || sent.discovery != Discovery::Declared
                                 && permitted(sent) == permitted(&run.txn)
                             || declared == run.txn.read_write_set)

@@ -2,7 +2,7 @@
 //! It gets no help, except in the one case for which the documents prescribe an operator.
 
 use lockstep_model::{
-    LaneId, NodeId, codec,
+    Event, LaneId, NodeId, codec,
     log::Part,
     store::LogId,
     txn::{Draft, Mutation, Op},
@@ -110,15 +110,22 @@ impl World {
     }
 
     /// No replica can catch up with a load that outruns its transfer. Where a seed's chunks allow that,
-    /// the load rests once a third of the time has passed.
+    /// the load rests for a replica that has fetched state, once a third of the time has passed.
     fn demand_return(&mut self) {
         let can_be_outrun = self.scenario.settings.fetch_chunk_bytes < MIN_OUTRUNNING_CHUNK_BYTES;
         let rest_at = self.now + TIMEOUT_US / 3;
         self.demand("every node serves", |world| {
-            world.clients.is_resting = can_be_outrun && world.now >= rest_at;
+            world.clients.is_resting =
+                can_be_outrun && world.now >= rest_at && world.awaits_transfer();
             world.all_serve()
         });
         self.clients.is_resting = false;
+    }
+
+    fn awaits_transfer(&self) -> bool {
+        let replicas = self.config().topology().replicas();
+        let mut statuses = replicas.filter_map(|node| self.replica_status(node));
+        statuses.any(|it| !it.serving && it.counters.get(Event::TransferStarted) > 0)
     }
 
     fn all_serve(&self) -> bool {

@@ -67,6 +67,8 @@ pub const BLIND_SUFFIX: &str = "!blind";
 /// In the keys that say when a timer should ring. Nothing else touches them.
 pub const ALARM: &str = "!alarm/";
 const FEES: &str = "{t1}/fees";
+/// The longest value that a sweep puts there.
+pub(crate) const MAX_FEE_BYTES: u64 = 40_000;
 
 pub struct Workload {
     pub dice: Dice,
@@ -312,7 +314,8 @@ impl Workload {
             8 => update(vec![Mutation::Add(FEES.into(), -5)]),
             // A deposit keeps a long value, which passes the allowance of some readers.
             _ => {
-                let value = vec![self.dice.pick(b"z0"); self.dice.spread(1, 40_000) as usize];
+                let value =
+                    vec![self.dice.pick(b"z0"); self.dice.spread(1, MAX_FEE_BYTES) as usize];
                 update(vec![Mutation::Put(FEES.into(), value.into())])
             }
         };

@@ -21,13 +21,13 @@ use lockstep_portable::{Object, Place, Progress, Promise};
 use prost::Message;
 
 use super::{target::Stored, uploads::TARGETS};
-use crate::{Seen, world::World};
+use crate::{
+    Kind, Seen, footprint::MAX_ORDINARY_REQUEST_BYTES, workload::MAX_FEE_BYTES, world::World,
+};
 
 /// At a time, about so many claims are planned, and so many of those are replayed too.
 const PLANNED_CLAIMS: u64 = 24;
 const REPLAYED_CLAIMS: u64 = 2;
-/// The load's largest write fills a log under this size, before any reader gets it. A cluster file allows none under 1 MB.
-const TINY_LOG_BYTES: u64 = 40_000;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -210,13 +210,16 @@ impl World {
     }
 
     /// Under load, unless that overflows a tiny change log even without faults, after `head`.
+    /// One write can fill such a log before any reader gets it. A cluster file allows none under 1 MB.
     fn demand_of_backup(&mut self, what: &str, head: Epoch, holds: impl Fn(&World) -> bool) {
+        let sweeps = self.scenario.kinds[Kind::Sweep] > 0;
+        let write_bytes = if sweeps { MAX_FEE_BYTES } else { MAX_ORDINARY_REQUEST_BYTES as u64 };
+        let is_tiny = self.scenario.settings.change_log_bytes < write_bytes;
         self.demand(what, |world| {
             let is_late_gap = |name: &String| {
                 name.strip_prefix("gaps/").and_then(Gap::parse).is_some_and(|gap| gap.from > head)
             };
-            world.backups.pauses_load |= world.scenario.settings.change_log_bytes < TINY_LOG_BYTES
-                && world.backup_objects().keys().any(is_late_gap);
+            world.backups.pauses_load |= is_tiny && world.backup_objects().keys().any(is_late_gap);
             holds(world)
         });
     }
