@@ -228,3 +228,9 @@ It has all the fixes, and ran in the same way. Its profile is still stale. No re
 | the drop | trades' p99, ms | 13.9, 11.9, 12.5 | 13.3, 13.4, 16.0 |
 | | claims' p99, ms | 16.4, 13.7, 14.6 | 18.4, 18.4, 21.5 |
 | | CPU-seconds a million | 145, 133, 137 | 167, 168, 175 |
+
+## A test whose replica had not missed the revocation
+
+`revoked::the_epoch_log_ends_a_revoked_token_before_any_partition_runs` failed once in `make test`: a restarted replica never answered the revoked root token with 200.
+The test needs a replica that has missed the revocation, and only deleted its file of tokens. If a checkpoint falls between the revocation and the stop, the replica knows of it, and rightly answers 401.
+With a wait of 14 s there, both this build and `fcd08019` gave 401, and without it 200. The test now kills that replica before the revocation, and asserts all that it did.

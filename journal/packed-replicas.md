@@ -68,7 +68,8 @@ tools/experiment --partitions 36 --lanes 3 --up=--delay-ms=1 --server-cpus 0-25 
 | packed | 156, 159, 165 | 41, 60, **423** | 0, 0, **3,151** | 60, 116 | 0, 0, 32,043 |
 
 - **The targets, half the CPU and 0.7 times the p99, are missed:** packing gives 0.87 and 1.19. Twelve replicas that share a thread finish a tick later than twelve that have one each.
-- **The default mode takes 13% more CPU than `fcd08019`** here. With two partitions at 125,000/s on eight cores it does not: 42, 39 and 38 against 44, 42 and 39, with p99s of 19, 15 and 15 against 22, 19 and 20.
+- **The default mode took 13% more CPU than `fcd08019`** here, and the cause is not known. It is not packing: on another such machine, `8e622c49`, just before it, took 177, 184 and 170, and `7ae3a33e` took 169, 179 and 168.
+  Only the first of those pairs had a quiet host, and their figures are as low as `fcd08019`'s here, so the 13% may be the machine's. With two partitions at 125,000/s on eight cores it does not: 42, 39 and 38 against 44, 42 and 39, with p99s of 19, 15 and 15 against 22, 19 and 20.
 - **In one packed run of three beside the drop, ordinary trades failed.** No logs were kept, and it is not traced.
 
 ## Threads

@@ -123,6 +123,8 @@ async fn restart_without_copies_after_revoking(revoked: &str) {
     )();
     let stolen = shop.token("stolen", "--role admin");
     let secret = if revoked == "root" { shop.root.clone() } else { stolen };
+    // It must miss the revocation, which a checkpoint could otherwise store.
+    shop.site.signal("rep-0-0", Signal::KILL);
     shop.site.expect(0, &format!("token revoke {revoked}"));
     assert!(shop.up.stop(Signal::INT));
     for name in ["seq-0-0", "seq-0-1", "seq-0-2", "rep-0-0"] {
