@@ -48,6 +48,17 @@ In such seeds the load now rests if a node has not served after 10 s. The limit 
 | `ff3e2e3b` | 1,500 from 210000000 | 210000221, which was R49 |
 | `7ffeb10f` | 1,300 from 220000000 and 221000000 | 220000784, by its change log |
 | four builds of format 19, up to `2e898bf9` | 2,750 from 230000000, 231000000, 232000000 and 233000000 | 231000844 |
+| `bfea14d5`, with the narrower checks below | 2,500 from 240000000 | 240002058 |
 
-**231000844 still fails.** It is H70 again, and resting the load did not suffice. Its chunks of 143 bytes carry one record or one deletion each, in one stream, about 45 a second. The transfer was going on steadily when the 30 s ended.
+**231000844 is not fixed,** though it passes on the last build's draws. It is H70 again, and resting the load did not suffice. Its chunks of 143 bytes carry one record or one deletion each, in one stream, about 45 a second. The transfer was going on steadily when the 30 s ended.
 Such a transfer takes as long as the state is large, so the check would have to count its steps, as it does for bulk rows.
+Its first round gave a whole state after 15 s. The second, meant to shorten the replay, took longer than that. Declining such a round [was tried before](t1-fetch-chased-records.md#keeping-a-whole-copy-tried-and-undone).
+
+**240002058 still fails,** with no wrong answer: the cluster has not grown to its full size 30 s after the faults. A move from partition 0 to 1 is cancelled after 1 to 4 s, again and again, with 16 cancellations in the run.
+The seed has bulk requests, pages of 512 bytes and sent logs of 5 KB, and its gateways are throttling. The shrunken timeout of moves is the suspect, but that was not shown. It also fails on a build from before syncs overlapped. No story shows it yet.
+
+## A review of the checks that allow more
+
+An independent review, by a model, narrowed three. The load rests for tiny chunks only while a replica that has fetched state does not serve, and not for any node.
+It rests beside a change log of 12 to 40 KB only in seeds that write such values. A call that has rolled must keep the keys that its caller declared, where any keys had passed.
+The bounds on slices and sent logs, and a backlog's stages, were left. Remnants have no bound in any seed, and only stories and unit tests check that the cache gives way.
