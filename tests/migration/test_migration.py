@@ -233,9 +233,10 @@ def test_a_damaged_cluster_is_refused_and_stays_unchanged(damaged: str) -> None:
 
 
 @pytest.mark.parametrize("suite", ["test_clients.py", "test_docs.py"])
-def test_the_last_releases_clients_and_examples_work_unchanged(suite: str) -> None:
+@pytest.mark.parametrize("commit", ["40f6e8df", "fcd08019"])
+def test_the_last_releases_clients_and_examples_work_unchanged(commit: str, suite: str) -> None:
     """That release's own tests run with this server in place of its own."""
-    old = ROOT / "target/old/40f6e8df"
+    old = ROOT / "target/old" / commit
     release = old / "source/target/release"
     shutil.rmtree(release, ignore_errors=True)
     (release / "examples").mkdir(parents=True)
