@@ -93,7 +93,9 @@ func timeCheck(r *record, v *Verdict) {
 				v.fail("the time is %d at %v, and %d at %v", last.TimeMs, last.Position, t.TimeMs, t.Position)
 			}
 			ms := t.TimeMs - page.StartedAtMs
-			if ms < sentNs[t.Position]/1e6-maxClockErrorMs || ms > page.ReadNs/1e6+maxClockErrorMs {
+			// While the clocks disagree, the time stands still, and only what does not depend on it runs.
+			mayBeLate := !strings.HasPrefix(t.Procedure, model.Auctions+".") && t.TimeMs-last.TimeMs <= maxClockErrorMs
+			if ms < sentNs[t.Position]/1e6-maxClockErrorMs && !mayBeLate || ms > page.ReadNs/1e6+maxClockErrorMs {
 				v.fail("%v was sent at %s and read at %s, but saw the time %s", t.Position, Seconds(sentNs[t.Position]), Seconds(page.ReadNs), Seconds(ms*1e6))
 			}
 			if last = t; t.Procedure == model.Auctions+".open" {
