@@ -240,5 +240,5 @@ With a wait of 14 s there, both this build and `fcd08019` gave 401, and without 
 The checker's `time` failed once in `make test`. After an outage of 43 s, five epochs kept the time from before it, for about 25 ms. One sequencer's clock was wrong on purpose, and the third had probably not been heard yet, so the clocks disagreed.
 Two calls that read `now()` were rightly refused as `clocks_disagree`. Eight transactions that did not read it ran, and the feed gave them the old time, as its guide now allows. The check still held every transaction to the true time.
 
-It now lets a transaction be late only if it is no auction's, and if the time has stood about still since the one before. Calls that read the time, timers, and times that are early are held as before. **That is weaker for the feed's `time_ms`,**
+It now lets a transaction be late only if it neither opens nor closes an auction, and if the time has stood about still since the one before. Calls that read the time, timers, and times that are early are held as before. **That is weaker for the feed's `time_ms`,**
 because the promise is: the feed does not yet say in which epochs the clocks disagreed. With such a flag, the check could be exact again.

@@ -94,7 +94,8 @@ func timeCheck(r *record, v *Verdict) {
 			}
 			ms := t.TimeMs - page.StartedAtMs
 			// While the clocks disagree, the time stands still, and only what does not depend on it runs.
-			mayBeLate := !strings.HasPrefix(t.Procedure, model.Auctions+".") && t.TimeMs-last.TimeMs <= maxClockErrorMs
+			readsTime := t.Procedure == model.Auctions+".open" || t.Procedure == model.Auctions+".close"
+			mayBeLate := !readsTime && t.TimeMs-last.TimeMs <= maxClockErrorMs
 			if ms < sentNs[t.Position]/1e6-maxClockErrorMs && !mayBeLate || ms > page.ReadNs/1e6+maxClockErrorMs {
 				v.fail("%v was sent at %s and read at %s, but saw the time %s", t.Position, Seconds(sentNs[t.Position]), Seconds(page.ReadNs), Seconds(ms*1e6))
 			}
