@@ -238,7 +238,10 @@ With a wait of 14 s there, both this build and `fcd08019` gave 401, and without 
 ## The feed's time while clocks disagree
 
 The checker's `time` failed once in `make test`. After an outage of 43 s, five epochs kept the time from before it, for about 25 ms. One sequencer's clock was wrong on purpose, and the third had probably not been heard yet, so the clocks disagreed.
-Two calls that read `now()` were rightly refused as `clocks_disagree`. Eight transactions that did not read it ran, and the feed gave them the old time, as its guide now allows. The check still held every transaction to the true time.
+Two calls that read `now()` were rightly refused as `clocks_disagree`. 38 transactions that did not read it ran, and the feed gave them the old time, as its guide now allows. The check still held every transaction to the true time.
 
-It now lets a transaction be late only if it neither opens nor closes an auction, and if the time has stood about still since the one before. Calls that read the time, timers, and times that are early are held as before. **That is weaker for the feed's `time_ms`,**
+It now lets a transaction be late only if it neither opens nor closes an auction, and only while that late time does not advance. Calls that read the time, and times that are early, are held as before. Timers were never checked for lateness. **That is weaker for the feed's `time_ms`,**
 because the promise is: the feed does not yet say in which epochs the clocks disagreed. With such a flag, the check could be exact again.
+
+An independent review, by a model, confirmed the cause from the record, and made the first replacement stricter. No unit test covers the exception.
+It also read three other replaced tests. It found the revocation's as strict. H70's story no longer names the phase in which the replica stalls, and the resent loan's story in `wide_reads.rs` is weaker: it should also bound its runs.

@@ -82,7 +82,7 @@ func timeCheck(r *record, v *Verdict) {
 	for _, t := range withOutcome(r.transactions) {
 		sentNs[t.position()] = t.startNs
 	}
-	last, rolls, rolled := FeedTransaction{}, 0, map[int64]bool{}
+	last, wasLate, rolls, rolled := FeedTransaction{}, false, 0, map[int64]bool{}
 	for _, event := range r.events {
 		page := event.FeedPage
 		if page == nil {
@@ -95,8 +95,10 @@ func timeCheck(r *record, v *Verdict) {
 			ms := t.TimeMs - page.StartedAtMs
 			// While the clocks disagree, the time stands still, and only what does not depend on it runs.
 			readsTime := t.Procedure == model.Auctions+".open" || t.Procedure == model.Auctions+".close"
-			mayBeLate := !readsTime && t.TimeMs-last.TimeMs <= maxClockErrorMs
-			if ms < sentNs[t.Position]/1e6-maxClockErrorMs && !mayBeLate || ms > page.ReadNs/1e6+maxClockErrorMs {
+			isLate := ms < sentNs[t.Position]/1e6-maxClockErrorMs
+			standsStill := t.TimeMs == last.TimeMs || !wasLate && t.TimeMs-last.TimeMs <= maxClockErrorMs
+			wasLate = isLate
+			if isLate && (readsTime || !standsStill) || ms > page.ReadNs/1e6+maxClockErrorMs {
 				v.fail("%v was sent at %s and read at %s, but saw the time %s", t.Position, Seconds(sentNs[t.Position]), Seconds(page.ReadNs), Seconds(ms*1e6))
 			}
 			if last = t; t.Procedure == model.Auctions+".open" {
