@@ -50,7 +50,7 @@ cheap.
 
 **A mistake.** The first version let the generated service decode each message whole. An empty
 request is 2 bytes on the wire and a few hundred in memory, so by arithmetic one legal 32 MiB message
-could take gigabytes. Requests are now split off and counted one at a time (`frontend/wire.rs`), which
+could take gigabytes. Requests are now split off and counted one at a time (`frontend/codec/wire.rs`), which
 also lets a malformed one be refused without ending its stream.
 
 ## Cold reads

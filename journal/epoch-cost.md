@@ -36,7 +36,7 @@ These are counts for one tick. The machine was too noisy to give each its own CP
 | An append serves as a heartbeat while every follower keeps up (`consensus/group.rs`) | 0.8 to 1 frame for each sequencer, and 2.5 for the epoch leader |
 | Returns ride while loans flow steadily and no set is contended in every tick (`dispatch/router.rs`) | about 5 frames for each sequencer, and one wake-up in four of a replica |
 | A follower's copies of its wards' entries join its next write (`path/syncs.rs`) | 10 of 30 writes in the simulator. The mean wait changed by -400 to +60 µs, with disks of up to 4 ms down to 0.5 |
-| Up to 32 requests wait for the tick without waking the core (`frontend/queue.rs`) | 13 of a leader's 24 wake-ups |
+| Up to 32 requests wait for the tick without waking the core (`frontend/relay/queue.rs`) | 13 of a leader's 24 wake-ups |
 | The timer is moved back before it fires in vain (`platform/reactor.rs`), and the gateway's sweep takes no turn of its own | not counted apart |
 | The log's thread does not spin before it sleeps | four calls of `sched_yield` for each write, by crossbeam's code |
 

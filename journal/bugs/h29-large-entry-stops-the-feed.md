@@ -8,7 +8,7 @@ Its entry has each value three times, which is more than a token's share of a sm
 
 ## Fix
 
-A page that finds no room in its token's share goes on an overdraft (`frontend/page_room.rs`). A token has one, and a node two.
+A page that finds no room in its token's share goes on an overdraft (`frontend/shares/page_room.rs`). A token has one, and a node two.
 Charging the excess to the pool was not taken: at the smallest budget it would leave other tokens no room, and close their connections.
 
 ## Elsewhere

@@ -8,7 +8,7 @@
 
 **Fix.** `heed_disk` in `running/disk_room.rs` counts the age of a measurement like that of a checkpoint.
 
-**Elsewhere.** That test found that the core thread also called `statfs` once a second, for its status. So if that was the call which hung, the node stopped altogether. A thread of its own now does it (`frontend/vitals.rs`), and status shows the last result.
+**Elsewhere.** That test found that the core thread also called `statfs` once a second, for its status. So if that was the call which hung, the node stopped altogether. A thread of its own now does it (`frontend/measures/vitals.rs`), and status shows the last result.
 
 **Tests.** `hung_statfs_stops_core.py` with its case `list`, and `it_answers_them_while_a_measurement_hangs_too` in `crates/sim/tests/full_disks.rs`, which was the expected failure. It plays 30 seeds.
 

@@ -48,7 +48,7 @@ An independent test, by a model, showed one more way, which the earlier code had
 **Fifth try: the receiver refuses.** All those ways had one cause: a node took the claim of whoever answered its dial. The machine need not keep silent, if it can say that its claim is *unconfirmed*. So the hello ends with that flag, which older releases ignore and do not send.
 A node learns nothing from such a claim, dialled or not, and hears its holder only if it knows the claim already. The question that `node` put to the API is deleted.
 
-**The escape for no witnesses stays.** It was to go too: `replace` goes on if no node gives a lease. But by reading `frontend/recovery.rs`, no node of a secure cluster gives one while its tokens are in doubt, or while it is out of touch with the epoch log.
+**The escape for no witnesses stays.** It was to go too: `replace` goes on if no node gives a lease. But by reading `frontend/services/recovery.rs`, no node of a secure cluster gives one while its tokens are in doubt, or while it is out of touch with the epoch log.
 So a claim that no node has stored needs no 0.2.0, and deleting the escape would bar `replace` from a secure cluster that is down for want of sequencers. Giving leases there would let a revoked token shut out nodes.
 With the flag, such a claim counts only for the 20 s of the command's own lease, and only from a machine with the node's certificate.
 

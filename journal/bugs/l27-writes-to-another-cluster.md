@@ -13,7 +13,7 @@ A node of 0.2.0 ignores the header, so the client first compares its name and it
 
 **The first try named the cluster by its id,** and left the header out for a *successor*: strangers at two addresses, while the own cluster is reached nowhere. A second independent test lost writes in both ways. A copy has the same id, and a successor commits for a client that has no history mark.
 
-So `Describe` gives an *identity*, which adds the founding and the site to the id. Clients send it back unread, and only `frontend/identity.rs` compares it. No call goes out without it: a client that finds a successor refuses its requests itself, as `history_changed`.
+So `Describe` gives an *identity*, which adds the founding and the site to the id. Clients send it back unread, and only `frontend/access/identity.rs` compares it. No call goes out without it: a client that finds a successor refuses its requests itself, as `history_changed`.
 A restored cluster answers to its parent's identity only if its first lane has the parent's three addresses, and then judges the mark. Anywhere else it may be a drill.
 A third independent test found that clients lost such a cluster at its first replacements, since they kept the parent's name and counts. So a client that sees another founding in a status takes the whole new description.
 `Describe` also gives a first history mark, so a client that has had no answer yet is refused by a history that has parted from its own.
@@ -29,7 +29,7 @@ With some originals up, the history mark refuses a client that has one from afte
 
 ## Witnesses
 
-A copy has booted, so it is on a branch of its own. Each sequencer's status now has its mark. If a client finds several branches, it shows each sequencer the others' marks, and `frontend/witnesses.rs` refuses if they outvote it.
+A copy has booted, so it is on a branch of its own. Each sequencer's status now has its mark. If a client finds several branches, it shows each sequencer the others' marks, and `frontend/access/witnesses.rs` refuses if they outvote it.
 A tie refuses both. The client goes on with the rest, and follows no description from the one that is outvoted.
 
 Taking those marks for the client's own was argued and dropped. It would end idle clients at every restore, and the copy would win whenever it answered first.

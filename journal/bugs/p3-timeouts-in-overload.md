@@ -6,7 +6,7 @@
 
 **Cause.** A token's requests waited for the sequencer's core in a queue that only memory bounded. No gate saw that wait, and a timeout began when its request left the queue.
 
-**Fix.** A timeout counts from when the API reads the request, and the gateway refuses one whose time is up before it is sent to the log. The queue is bounded in time (`frontend/src/queue.rs`).
+**Fix.** A timeout counts from when the API reads the request, and the gateway refuses one whose time is up before it is sent to the log. The queue is bounded in time (`frontend/src/relay/queue.rs`).
 Once sixteen of the core's turns have not emptied it, requests that have waited for 100 ms are refused as `overloaded`, but for a few of each kind, and fewer for each key, in each turn. So requests that only share a token with a flood go on.
 At first only the kind counted, and on a busy machine a flood on one key then got 11% of the other updates refused.
 Counting turns keeps a core that has merely stalled from refusing what gathered meanwhile.
@@ -17,7 +17,7 @@ Letting the sequencer's gate see the wait was considered and not tried. The core
 four simulator seeds. A grant that finds its request gone, or whose copy is not sent after all, is now given back. A request that ends between two of its gates has still paid the first.
 That starved no token in a trial with reads of 7 MB and timeouts of 150 to 600 ms, and a late refund would let a token save up for long runs in a row.
 
-**Tests.** The three newest of `frontend/src/queue.rs`, and `a_token_does_not_rest_for_calls_that_expired_in_line`.
+**Tests.** The three newest of `frontend/src/relay/queue.rs`, and `a_token_does_not_rest_for_calls_that_expired_in_line`.
 
 **Cost.** While a token sends more than the sequencer's thread can take in, and spreads that over many keys, its other calls of the flooded procedure are refused with the flood, where they used to wait for seconds.
 A timeout shorter than the queue's bound can be answered as late as that bound.

@@ -8,7 +8,7 @@ A call went to an address, and whatever answered there was taken for the node. O
 
 ## Fix
 
-Every channel to a node is a `NodeChannel` (`client/named.rs`). It names the node and its cluster in the header `lockstep-node`. `frontend/call.rs` refuses a call for anyone else before it is routed, so it has no effect, and names the node in each response. The channel compares that.
+Every channel to a node is a `NodeChannel` (`client/named.rs`). It names the node and its cluster in the header `lockstep-node`. `frontend/net/call.rs` refuses a call for anyone else before it is routed, so it has no effect, and names the node in each response. The channel compares that.
 A node of 0.2.0 ignores the header, so the channel holds its response back and asks it who it is. A wrong node of 0.2.0 still acts on the call, but the caller sees a failure.
 
 Comparing the partition in each answer was not taken: each new call could forget it, and errors name no partition. Refusing a used address in `replace` would not cover names in DNS.

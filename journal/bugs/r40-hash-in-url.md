@@ -15,7 +15,7 @@
 | Vendor `http`, and change five lines | It worked on a bare hyper server. But it puts 14,900 lines of another project in the tree, which then miss its fixes, and the 400 says nothing |
 | Read the byte after the truncated target, in the library's buffer | Not tried: it is unsound, and in HTTP/2 that byte may be anything |
 | Decode the headers twice, with h2's `unstable` feature or an HPACK crate | Not tried: a second table and a second copy of each block, for every stranger |
-| **Follow the bytes with a small scanner** | Chosen: `frontend/fragments`, which keeps under 100 bytes of a request |
+| **Follow the bytes with a small scanner** | Chosen: `frontend/net/fragments`, which keeps under 100 bytes of a request |
 
 The guess that this needs a second HTTP parser was too gloomy. The libraries still validate, so a scanner must be right only about well-formed input.
 For HTTP/1 it needs the two ways to frame a body. For HTTP/2 it needs two bits for each entry of HPACK's table, and no eviction, since indexes count from the newest entry.
@@ -23,7 +23,7 @@ Huffman's code is canonical, so 30 counts find the code of `#` without a table o
 
 ## The other spellings
 
-`frontend/spelling.rs` refuses them, with the right spelling in the message. Four choices:
+`frontend/access/spelling.rs` refuses them, with the right spelling in the message. Four choices:
 
 - **A `+` in a query** was documented as a space, and Go's and Python's form encoders write it so. It is refused all the same: the node cannot tell them from a pasted plus, and the price of guessing is a payment that never runs.
 - **A `+` in a path** stays a plus. No standard reads it otherwise, and Go's `PathEscape` leaves it raw.

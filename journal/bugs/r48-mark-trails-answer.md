@@ -4,7 +4,7 @@
 
 **Cause.** An answer carried the mark of the sequencer's newest epoch. A replica's result can come by another way than the news of its epoch, and overtake it. If the history then lost that epoch, the client's mark still fitted.
 
-**Fix.** The sequencer holds such an answer until it has the epoch, in the one place that all answers pass (`frontend/mailbox.rs`). If the request's timeout comes first, the answer is *unknown*.
+**Fix.** The sequencer holds such an answer until it has the epoch, in the one place that all answers pass (`frontend/relay/mailbox.rs`). If the request's timeout comes first, the answer is *unknown*.
 
 **Dropped on paper.** Moving the mark to the answer's epoch costs no wait. But a branch may have begun in between, and the cluster would then refuse a mark of its own as `history_changed`.
 Sending the branch with each result would be right and costs no wait, but changes a message.

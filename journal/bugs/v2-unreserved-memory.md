@@ -6,11 +6,11 @@ as `%50ipeline` reserved a fortieth of what they held (`escaped_pipeline.py`).
 **Cause.** A gRPC error quoted the method's name, in headers that HTTP/2 queues after the call's reservation has ended. And the router percent-decoded the method's
 name, while the call was charged by its path as it was sent.
 
-**Fix.** Every error is cut short where it leaves, in headers, in trailers and in answers, so it does not matter who wrote it (`frontend/quoting.rs`). That also covers
+**Fix.** Every error is cut short where it leaves, in headers, in trailers and in answers, so it does not matter who wrote it (`frontend/codec/quoting.rs`). That also covers
 the reflection library, which quotes the name that it was asked for. A method's name is never decoded. A pipeline runs only with a proof that the call has
 reserved for a stream.
 
-**Test.** `no_error_quotes_a_long_path_or_message` and `a_method_that_is_spelt_with_escapes_is_no_method`, in `frontend/abuse_tests.rs`.
+**Test.** `no_error_quotes_a_long_path_or_message` and `a_method_that_is_spelt_with_escapes_is_no_method`, in `frontend/tests/abuse.rs`.
 
 **Cost.** The message of a refusal has at most 1 KiB, and that of a gRPC error at most 768 bytes.
 

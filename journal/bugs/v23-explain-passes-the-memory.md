@@ -8,7 +8,7 @@ A call reserved the entry's compressed size, and then held the opened block and 
 
 ## Fix
 
-A page has a `PageRoom` (`frontend/page_room.rs`) from the moment that the core gives it until its last byte is sent. It grows by a block's opened size and one copy before the block is opened. `GetRecord` takes no snapshot. The same burst reaches under 200 MiB.
+A page has a `PageRoom` (`frontend/shares/page_room.rs`) from the moment that the core gives it until its last byte is sent. It grows by a block's opened size and one copy before the block is opened. `GetRecord` takes no snapshot. The same burst reaches under 200 MiB.
 
 ## Elsewhere
 

@@ -11,7 +11,11 @@ use lockstep_sequencer::{Answer, Refusal};
 use tokio::runtime::{self, Runtime};
 use tower::ServiceExt;
 
-use crate::{Client, Command, Commands, Frontend, convert, http, json, wire};
+use crate::{
+    Client, Command, Commands, Frontend,
+    codec::{convert, json, wire},
+    services::http,
+};
 use lockstep_platform::{ClusterFile, reactor::Reactor};
 
 static NODE: LazyLock<(Arc<Frontend>, Router, Runtime)> = LazyLock::new(|| {

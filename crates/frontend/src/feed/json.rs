@@ -7,7 +7,7 @@ use lockstep_api::{FeedFilter, FeedRequest, FeedTransaction, FeedWrite, Position
 use prost::{DecodeError, Message};
 
 use super::merge::Page;
-use crate::json::write_data;
+use crate::codec::json::write_data;
 
 /// From the parameters of a query.
 pub fn request(params: Vec<(String, String)>) -> Result<FeedRequest, String> {

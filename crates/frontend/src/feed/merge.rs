@@ -25,7 +25,12 @@ use super::{
     replicas::{Replicas, Routes},
     retired::Copying,
 };
-use crate::{Client, Frontend, config, guard::Denial, page_room::PageRoom, workers::Crew};
+use crate::{
+    Client, Frontend,
+    access::guard::Denial,
+    services::config,
+    shares::{page_room::PageRoom, workers::Crew},
+};
 
 /// A page is larger only by its first transaction.
 pub const PAGE_BYTES: usize = 3 << 20;

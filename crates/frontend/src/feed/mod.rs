@@ -40,7 +40,11 @@ pub use replicas::Replicas;
 use tonic::{Code, Status};
 
 use crate::{
-    Client, Frontend, backup, budget, grpc, guard::Denial, http::Params, wire, workers::on_helper,
+    Client, Frontend,
+    access::guard::Denial,
+    codec::wire,
+    services::{backup, grpc, http::Params},
+    shares::{budget, workers::on_helper},
 };
 
 /// JSON can be six times the size of the bytes that it stands for.
@@ -102,7 +106,7 @@ pub async fn over_http(
     let (page, mut room) =
         merge::read(&frontend, &client, &headers, request).await.map_err(denial)?;
     // It may have waited for transactions that came after a revocation.
-    crate::revocation::check_again(&client.grant)?;
+    crate::access::revocation::check_again(&client.grant)?;
     room.need(JSON_GROWTH * page.bytes())?;
     // The helper holds the room, since it goes on if the caller goes away.
     let (text, mut room) = on_helper(move || (json::page(&page), room)).await;

@@ -23,7 +23,7 @@ use super::{
     merge::PAGE_BYTES,
     retired,
 };
-use crate::{backup::Call, page_room::PageRoom};
+use crate::{services::backup::Call, shares::page_room::PageRoom};
 
 pub async fn read(
     call: Call<'_>,

@@ -26,7 +26,11 @@ use tokio::time::timeout;
 use tonic::{Code, Status};
 
 use super::replicas::Replicas;
-use crate::{Frontend, backup::Call, page_room::PageRoom, workers::on_helper};
+use crate::{
+    Frontend,
+    services::backup::Call,
+    shares::{page_room::PageRoom, workers::on_helper},
+};
 
 /// One call copies for about this long.
 const TURN: Duration = Duration::from_millis(500);

@@ -1,0 +1,334 @@
+//! One call, from its headers to the last byte of its response.
+//!
+//! A call is admitted as soon as its headers have arrived, before a task is started for it or any of
+//! its body is read. From then on it holds a reservation of its tenant's memory. A refused call
+//! drops its headers at once. It still takes a little memory, since its response may lie unread and
+//! its body must be discarded. Its connection has paid for a few such calls. Further ones need room,
+//! and the connection is closed if there is none.
+//!
+//! Invariant: no call holds memory for which room has not been found.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use axum::{
+    body::{Body, HttpBody},
+    http::{HeaderValue, Request, StatusCode, header, request::Parts},
+    response::Response,
+};
+use bytes::Bytes;
+use lockstep_api::{Addressee, MAX_MESSAGE_BYTES, NODE_HEADER};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tower::ServiceExt;
+
+use crate::{
+    Client,
+    access::{
+        guard::{self, Denial, Errand},
+        headers, revocation, spelling,
+    },
+    codec::quoting,
+    net::{
+        body::{self, Chunks, Unreceived},
+        connection::{Connection, Site},
+        http2::{SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES},
+    },
+    services::http,
+    shares::{
+        budget::{self, LARGE_BYTES, PoolAccount, Purpose, Reservation, SMALL_BYTES},
+        tenants::Tenancy,
+    },
+};
+
+/// A call's task, its state in HTTP/2, and a small answer.
+const CALL_BYTES: usize = 12 << 10;
+/// What one header takes in memory beside its name and value.
+const HEADER_OVERHEAD_BYTES: usize = 128;
+/// A connection has paid for a few calls whose headers take no more than this.
+const PREPAID_HEADER_BYTES: usize = 4 << 10;
+const UNSENT_BYTES: usize = 2 * SEND_BUFFER_BYTES;
+/// A stream may stop reading, and its receive window then fills. It may also have one message that
+/// is not large on the way in, and unsent answers on the way out.
+const STREAM_BYTES: usize = STREAM_WINDOW_BYTES + LARGE_BYTES + UNSENT_BYTES;
+
+/// What a call holds until its response has been sent, and its body received or discarded.
+pub struct Call {
+    connection: Arc<Connection>,
+    is_stream: bool,
+    /// Pays for the body and the response.
+    account: Arc<PoolAccount>,
+    /// `None` only if the connection is being closed.
+    _payment: Option<Payment>,
+    /// The accounts live only as long as this.
+    _tenancy: Arc<Tenancy>,
+}
+
+enum Payment {
+    Reserved { _reservation: Reservation },
+    ByConnection { _place: OwnedSemaphorePermit },
+}
+
+/// Comes with a call that has reserved [`STREAM_BYTES`], and counts what is left for unsent answers.
+#[derive(Clone)]
+pub struct StreamRoom(Arc<Semaphore>);
+
+impl StreamRoom {
+    /// Covers a frame until the socket has taken it. One that does not fit holds answers of the
+    /// core, and takes the place of their reservations in `account`.
+    pub fn cover(&self, frame: Vec<u8>, account: &Arc<PoolAccount>) -> Bytes {
+        let room = self.0.clone().try_acquire_many_owned(frame.len() as u32);
+        let cover = room.map_err(|_| account.charge(frame.len()));
+        budget::attach(frame, cover)
+    }
+}
+
+/// How a call's body is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    /// All of the body is received before the call is routed.
+    Http,
+    /// The handler receives one gRPC message.
+    Unary,
+    /// The handler reads when it likes. Only an endless body may take as long as it likes.
+    Stream { is_endless: bool },
+}
+
+impl Kind {
+    fn of(path: &str) -> Kind {
+        match path {
+            "/lockstep.v1.Lockstep/Pipeline" => Kind::Stream { is_endless: true },
+            _ if path.starts_with("/grpc.") => {
+                Kind::Stream { is_endless: path.starts_with("/grpc.reflection.") }
+            }
+            _ if path.starts_with("/lockstep.v1.") => Kind::Unary,
+            _ => Kind::Http,
+        }
+    }
+}
+
+pub fn is_stream(path: &str) -> bool {
+    matches!(Kind::of(path), Kind::Stream { .. })
+}
+
+/// Admits or refuses the call at once, and returns the rest of the work.
+pub fn start(
+    connection: Arc<Connection>,
+    request: Request<Body>,
+    encrypted: bool,
+) -> impl Future<Output = Response> + Send + use<> {
+    let (mut head, body) = request.into_parts();
+    let frontend = &connection.site.frontend;
+    let was_stranger = connection.is_stranger();
+    let mut client = None;
+    let wanted = head.headers.get(NODE_HEADER).map(|it| Addressee::parse(it.as_bytes()));
+    let (identity, addressed) = wanted.map(|it| frontend.answer_to(&it, head.uri.path())).unzip();
+    let admitted = addressed.transpose().and_then(|_| guard::admit(frontend, &head, encrypted));
+    let verdict = admitted.and_then(|grant| match grant {
+        Some(grant) => admit(&connection, client.insert(connection.client(grant)), &mut head),
+        None => admit_without_token(&connection, &head),
+    });
+    let tenancy = client.as_ref().map_or(connection.tenancy(), |it| &it.tenancy).clone();
+    let account = client.as_ref().map_or(&tenancy.memory, |it| &it.account).clone();
+    let is_stream = is_stream(head.uri.path());
+    connection.call_opened(&tenancy, is_stream);
+
+    // Nothing that a stranger sends is worth the memory, or the time to discard it.
+    let body = if client.is_some() { body } else { Body::empty() };
+    let (_payment, verdict) = match verdict {
+        Ok(payment) => {
+            client.map(|client| head.extensions.insert(client));
+            (Some(payment), Ok(head))
+        }
+        Err(denial) => (pay_for_refusal(&connection, &tenancy), Err(denial.reply_to(&head))),
+    };
+    let must_move = was_stranger && connection.has_own_worker();
+    let call = Arc::new(Call { connection, is_stream, account, _payment, _tenancy: tenancy });
+    async move {
+        if must_move {
+            // HTTP/1 runs a call inside its connection, which can move only between two turns.
+            tokio::task::yield_now().await;
+        }
+        // Boxed, because a task keeps the size of its largest state even if the call is refused.
+        let mut response = match verdict {
+            Ok(head) => Box::pin(call.route(head, body)).await,
+            Err(refusal) => call.refuse(refusal, call.chunks(body)),
+        };
+        if let Some(identity) = identity {
+            response
+                .headers_mut()
+                .insert(NODE_HEADER, identity.to_string().try_into().expect("it is printable"));
+        }
+        call.send(response)
+    }
+}
+
+fn admit(
+    connection: &Connection,
+    client: &mut Client,
+    head: &mut Parts,
+) -> Result<Payment, Denial> {
+    let (site, errand) = (&connection.site, guard::errand(head, client.is_admin()));
+    let is_settled = connection.settle(&client.tenancy);
+    let is_authorised = guard::authorize(&site.frontend, &client.grant, head);
+    // The other errands are served on a stranger's connection too, for as long as that lasts.
+    let is_turned_away = !is_settled && (errand == Errand::Ordinary || is_authorised.is_err());
+    if is_turned_away || !is_settled && !client.is_admin() {
+        connection.note_refusal();
+    } else if !is_settled {
+        connection.note_administrator();
+    }
+    if !is_stream(head.uri.path()) {
+        client.tenancy.attempts.take_from(&head.headers)?;
+    }
+    if is_turned_away {
+        return Err(no_room(site));
+    }
+    is_authorised?;
+    spelling::check(head)?;
+    headers::check(head)?;
+    let mut bytes = CALL_BYTES + header_bytes(head);
+    if is_stream(head.uri.path()) {
+        bytes += STREAM_BYTES;
+        head.extensions.insert(StreamRoom(Semaphore::new(UNSENT_BYTES).into()));
+    }
+    client.account = client.tenancy.account_for(errand, client.is_admin()).clone();
+    let _reservation =
+        client.account.reserve(Purpose::Small, bytes).ok_or_else(|| no_room(site))?;
+    Ok(Payment::Reserved { _reservation })
+}
+
+/// All strangers share one account. A health check does not depend on it, or else any stranger could
+/// make a load balancer give up the node.
+fn admit_without_token(connection: &Connection, head: &Parts) -> Result<Payment, Denial> {
+    let header_bytes = header_bytes(head);
+    (header_bytes <= PREPAID_HEADER_BYTES)
+        .then(|| Payment::by(connection))
+        .flatten()
+        .or_else(|| Payment::from(connection.tenancy(), Purpose::Small, CALL_BYTES + header_bytes))
+        .ok_or_else(|| no_room(&connection.site))
+}
+
+fn pay_for_refusal(connection: &Connection, tenancy: &Tenancy) -> Option<Payment> {
+    let payment =
+        Payment::by(connection).or_else(|| Payment::from(tenancy, Purpose::Refusal, CALL_BYTES));
+    if payment.is_none() {
+        connection.close_as_overdrawn();
+    }
+    payment
+}
+
+impl Payment {
+    fn by(connection: &Connection) -> Option<Payment> {
+        connection.prepaid_place().map(|_place| Payment::ByConnection { _place })
+    }
+
+    fn from(tenancy: &Tenancy, purpose: Purpose, bytes: usize) -> Option<Payment> {
+        tenancy
+            .memory
+            .reserve(purpose, bytes)
+            .map(|_reservation| Payment::Reserved { _reservation })
+    }
+}
+
+/// Room for an encoded response, unless the call's own reservation covers it.
+pub fn reserve_response(memory: &Arc<PoolAccount>, length: usize) -> Option<Reservation> {
+    if length <= 2 * SMALL_BYTES {
+        Some(memory.charge(0))
+    } else {
+        memory.reserve(Purpose::Small, length)
+    }
+}
+
+fn no_room(site: &Site) -> Denial {
+    site.frontend.tenants.refusals.fetch_add(1, Relaxed);
+    Denial::no_room()
+}
+
+/// The key or the id in a path is copied a few times on its way to the core.
+fn header_bytes(head: &Parts) -> usize {
+    let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+    let target_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    headers.sum::<usize>() + head.headers.len() * HEADER_OVERHEAD_BYTES + 3 * target_bytes
+}
+
+impl Call {
+    fn chunks(&self, body: Body) -> Option<Chunks> {
+        (!body.is_end_stream()).then(|| Chunks::within(self.connection.site.limits.body_time, body))
+    }
+
+    async fn route(self: &Arc<Self>, head: Parts, body: Body) -> Response {
+        let site = &self.connection.site;
+        let body = match Kind::of(head.uri.path()) {
+            Kind::Stream { is_endless: true } => body,
+            Kind::Stream { .. } | Kind::Unary => {
+                self.chunks(body).map_or_else(Body::empty, |it| Body::from_stream(it.stream))
+            }
+            Kind::Http => match self.chunks(body) {
+                None => Body::empty(),
+                Some(mut chunks) => match body::receive(&mut chunks, &self.account).await {
+                    Ok(bytes) if bytes.is_empty() => Body::empty(),
+                    Ok(bytes) => match headers::check_body_is_read(&head) {
+                        Ok(()) => Body::from(bytes),
+                        Err(denial) => return denial.reply_to(&head),
+                    },
+                    Err(why) => {
+                        return self.refuse(self.explain(why).reply_to(&head), Some(chunks));
+                    }
+                },
+            },
+        };
+        // A gRPC call is checked again where its message is received.
+        if let Some(client) = head.extensions.get::<Client>()
+            && let Err(denial) =
+                revocation::check_lease(&site.frontend, &client.grant, head.uri.path()).await
+        {
+            return denial.reply_to(&head);
+        }
+        let Ok(response) = site.router.clone().oneshot(Request::from_parts(head, body)).await;
+        response
+    }
+
+    fn explain(&self, unreceived: Unreceived) -> Denial {
+        match unreceived {
+            Unreceived::NoRoom => no_room(&self.connection.site),
+            Unreceived::TooLarge => Denial::invalid(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                format!("the body is too large: send at most {MAX_MESSAGE_BYTES} bytes"),
+            ),
+            Unreceived::Broken(error) => {
+                Denial::invalid(StatusCode::BAD_REQUEST, error.to_string())
+            }
+        }
+    }
+
+    /// Answers at once, and discards the rest of the body meanwhile.
+    fn refuse(self: &Arc<Self>, refusal: Response, rest: Option<Chunks>) -> Response {
+        if let Some(rest) = rest {
+            let call = self.clone();
+            tokio::spawn(async move {
+                body::discard(rest.stream).await;
+                drop(call);
+            });
+        }
+        refusal
+    }
+
+    /// Reserves room for the response. If there is none, the caller learns only that its request may
+    /// have run. A response of unknown length is gRPC, whose messages are charged one by one.
+    fn send(self: Arc<Self>, mut response: Response) -> Response {
+        let length = response.body().size_hint().exact().unwrap_or(0) as usize;
+        let reservation = reserve_response(&self.account, length);
+        if reservation.is_none() {
+            response = http::unknown();
+        }
+        quoting::shorten_status(response.headers_mut());
+        // A page from elsewhere could otherwise frame the console, and have its buttons clicked.
+        response.headers_mut().insert(header::X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
+        response.map(|body| body::holding(body, Arc::new((self, reservation))))
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.connection.call_closed(self.is_stream);
+    }
+}

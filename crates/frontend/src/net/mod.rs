@@ -1,0 +1,12 @@
+//! Connections: accepting them, speaking HTTP on them, and the limits on each.
+
+pub mod body;
+pub mod call;
+pub mod connection;
+pub mod fragments;
+pub mod framing;
+pub mod http2;
+pub mod inlet;
+pub mod serve;
+pub mod socket;
+pub mod tables;
