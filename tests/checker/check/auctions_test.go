@@ -44,3 +44,43 @@ func TestTimeRollsAndTimersAreJudged(t *testing.T) {
 		}
 	}
 }
+
+func TestALateTimeIsExcusedOnlyWhileItStandsStill(t *testing.T) {
+	const unanswered = -1
+	type ran struct {
+		sentS, timeS int64
+		procedure    string
+	}
+	open, close := model.Auctions+".open", model.Auctions+".close"
+	for _, test := range []struct {
+		story  string
+		feed   []ran
+		passes bool
+	}{
+		{"it stands still, and catches up", []ran{{10, 10, ""}, {60, 11, ""}, {70, 11, ""}, {71, 71, open}}, true},
+		{"a call reads it", []ran{{10, 10, ""}, {60, 10, open}, {71, 71, ""}}, false},
+		{"a timer reads it", []ran{{10, 10, ""}, {60, 10, ""}, {unanswered, 10, close}, {71, 71, ""}}, false},
+		{"it follows a slow clock", []ran{{10, 10, ""}, {60, 11, ""}, {61, 12, ""}, {71, 71, ""}}, false},
+		{"it does so between lost answers", []ran{{10, 10, ""}, {60, 11, ""}, {unanswered, 12, ""}, {62, 13, ""}, {71, 71, ""}}, false},
+		{"it leaps to a late time", []ran{{10, 10, ""}, {100, 50, ""}, {101, 101, ""}}, false},
+		{"it never catches up", []ran{{10, 10, ""}, {60, 10, ""}, {70, 10, ""}}, false},
+	} {
+		var s story
+		s.add(Event{World: &World{Name: "lots", Style: Timed}})
+		page := &FeedPage{ReadNs: 200e9}
+		for _, it := range test.feed {
+			if it.sentS == unanswered {
+				s.step++
+			} else {
+				s.nowNs = it.sentS * 1e9
+				s.send("lots", "", put("", "{lots.0}", "1"), Answer{Status: Committed})
+			}
+			position := Position{Epoch: uint64(s.step)}
+			page.Transactions = append(page.Transactions, FeedTransaction{Position: position, TimeMs: 1000 * it.timeS, Procedure: it.procedure, Args: []string{"{lots.0}", "close"}})
+		}
+		s.add(Event{FeedPage: page})
+		if found := failures(s.events)["time"]; (found == "") != test.passes {
+			t.Errorf("%s: the verdict is %q", test.story, found)
+		}
+	}
+}

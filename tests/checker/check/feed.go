@@ -82,7 +82,7 @@ func timeCheck(r *record, v *Verdict) {
 	for _, t := range withOutcome(r.transactions) {
 		sentNs[t.position()] = t.startNs
 	}
-	last, wasLate, rolls, rolled := FeedTransaction{}, false, 0, map[int64]bool{}
+	last, lastSentNs, wasLate, rolls, rolled := FeedTransaction{}, int64(0), false, 0, map[int64]bool{}
 	for _, event := range r.events {
 		page := event.FeedPage
 		if page == nil {
@@ -95,16 +95,23 @@ func timeCheck(r *record, v *Verdict) {
 			ms := t.TimeMs - page.StartedAtMs
 			// While the clocks disagree, the time stands still, and only what does not depend on it runs.
 			readsTime := t.Procedure == model.Auctions+".open" || t.Procedure == model.Auctions+".close"
-			isLate := ms < sentNs[t.Position]/1e6-maxClockErrorMs
+			// A timer, or a call whose answer was lost, was ordered after every earlier transaction was sent.
+			if sent := sentNs[t.Position]; sent > lastSentNs {
+				lastSentNs = sent
+			}
+			isLate := ms < lastSentNs/1e6-maxClockErrorMs
 			standsStill := t.TimeMs == last.TimeMs || !wasLate && t.TimeMs-last.TimeMs <= maxClockErrorMs
 			wasLate = isLate
 			if isLate && (readsTime || !standsStill) || ms > page.ReadNs/1e6+maxClockErrorMs {
-				v.fail("%v was sent at %s and read at %s, but saw the time %s", t.Position, Seconds(sentNs[t.Position]), Seconds(page.ReadNs), Seconds(ms*1e6))
+				v.fail("%v was ordered after %s and read at %s, but saw the time %s", t.Position, Seconds(lastSentNs), Seconds(page.ReadNs), Seconds(ms*1e6))
 			}
 			if last = t; t.Procedure == model.Auctions+".open" {
 				rolls, rolled[roll(&last)] = rolls+1, true
 			}
 		}
+	}
+	if wasLate {
+		v.fail("the time still stands at %v, the feed's last transaction", last.Position)
 	}
 	if len(rolled) < rolls/4 && len(rolled) < model.MaxAuctionMs/4 {
 		v.fail("%d rolls have only %d values", rolls, len(rolled))
