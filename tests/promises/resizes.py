@@ -103,11 +103,11 @@ def wait_for(condition, what):
 
 
 class Cluster:
-    """A cluster of `lockstep up`, whose killed nodes are started again by `lockstep node`."""
+    """A cluster of `lockstep up`, whose killed nodes are started again by `lockstep node`, each alone."""
 
-    def __init__(self, program, folder, port):
-        self.program, self.folder, self.port = program, folder, port
-        self.supervisor, self.by_hand, self.commands = None, {}, []
+    def __init__(self, program, folder, port, is_packed=False):
+        self.program, self.folder, self.port, self.is_packed = program, folder, port, is_packed
+        self.supervisor, self.by_hand, self.commands, self.removed = None, {}, [], set()
 
     def spawn(self, log, *arguments):
         with open(f"{self.folder}.{log}", "a") as out, open(f"{self.folder}.{log}.err", "a") as err:
@@ -126,7 +126,8 @@ class Cluster:
             raise RuntimeError(f"{command[1:]}: {done.stdout[-500:]} {done.stderr[-500:]}")
         return done
 
-    def up(self, *flags):
+    def up(self):
+        flags = ["--packed"] * self.is_packed
         Path(f"{self.folder}.up").write_text("")
         self.supervisor = self.spawn("up", "up", "--dir", self.folder, "--port", self.port, *flags)
         wait_for(lambda: "ready" in self.output("up") or self.supervisor.poll(), "`up`")
@@ -145,8 +146,22 @@ class Cluster:
     def pids(self):
         command = ["ps", "-ww", "-o", "pid=,args=", "--ppid", str(self.supervisor.pid)]
         children = subprocess.run(command, capture_output=True, text=True).stdout
-        pids = {name: int(pid) for pid, name in re.findall(r"(\d+) .*--name (\S+)", children)}
+        named = {
+            (name, int(line.split()[0]))
+            for line in children.splitlines()
+            for name in re.findall(r"--name (\S+)", line)
+        }
+        # A packed process stops a replica that a resize has removed, but its arguments still name it.
+        listed, counts = self.addresses(), Counter(pid for _, pid in named)
+        self.removed |= {it for it in named if it[0] not in listed and counts[it[1]] > 1}
+        pids = dict(named - self.removed)
         return pids | {n: p.pid for n, p in list(self.by_hand.items()) if p.poll() is None}
+
+    def with_packs(self, names):
+        """Adds the names that share a process with these."""
+        pids = self.pids()
+        shared = {pids[name] for name in names if name in pids}
+        return sorted({*names, *(name for name in pids if pids[name] in shared)})
 
     def signal(self, names, number):
         for name, pid in self.pids().items():
@@ -288,7 +303,8 @@ class Client:
 class Run:
     def __init__(self, options, folder):
         self.options, self.folder, self.began = options, folder, time.monotonic()
-        self.cluster = Cluster(options.path.resolve(), folder / "live", options.port)
+        is_packed = options.packed or options.seed % 3 == 0
+        self.cluster = Cluster(options.path.resolve(), folder / "live", options.port, is_packed)
         self.stopping, self.resize, self.target = threading.Event(), None, options.partitions
         self.lanes, self.client = options.lanes, None
         self.record = {"ttl_s": options.ttl, "events": [], "incidents": [], "attempts": []}
@@ -379,6 +395,7 @@ class Run:
             time.sleep(rng.uniform(0.1, 4))
             cluster.signal(names, signal.SIGCONT)
         else:
+            stopped = cluster.with_packs(names)
             cluster.kill(names)
             for name in names:
                 old = self.old_folder(name)
@@ -388,7 +405,7 @@ class Run:
                         old.rename(cluster.folder / name)
                         self.note("old folder", name)
             time.sleep(rng.uniform(0, 3))
-            cluster.start(names)
+            cluster.start(stopped)
         wait_for(self.has_recovered, f"every node to serve after {fault}")
         for name in cluster.pids():
             old = self.old_folder(name)
@@ -845,6 +862,7 @@ def main():
         default="kill,pause,wipe,roll-back,kill-all,kill-resize",
         help="there are also kill-partition and cancel",
     )
+    parser.add_argument("--packed", action="store_true", help="as every third seed is")
     parser.add_argument("--large-slots", action="store_true", help="grow three slots to many pages")
     parser.add_argument("--reader-away", action="store_true", help="read the feed only at the end")
     parser.add_argument("--port", type=int, default=12000, help="the first of 200")

@@ -44,6 +44,7 @@ RANDOM = {
     "deputies": ["-worlds", "mix,fee,tally", "-faults", "apart,deputies", "-lanes", "4", "-partitions", "4", "-settings", SMALL],
     "tokens": ["-worlds", "chase,cut,market,tally", "-faults", "copied,copied,storm,outage", "-lanes", "1", "-secure"],
     "windows": ["-worlds", "mix,fee,chase,tally", "-faults", "storm,outage,majority", "-ttl", "2"],
+    "packed": ["-worlds", "mix,fee,drop,market,tally", "-lanes", "2", "-partitions", "4", "-packed"],
     "doctor": ["-worlds", "mix,fee,tally", "-faults", "storm,majority", "-seconds", "30", "-doctor"],
 }
 # The rows that only some of those runs judge, by any finding.
