@@ -54,8 +54,10 @@ In such seeds the load now rests if a node has not served after 10 s. The limit 
 Such a transfer takes as long as the state is large, so the check would have to count its steps, as it does for bulk rows.
 Its first round gave a whole state after 15 s. The second, meant to shorten the replay, took longer than that. Declining such a round [was tried before](t1-fetch-chased-records.md#keeping-a-whole-copy-tried-and-undone).
 
-**240002058 still fails,** with no wrong answer: the cluster has not grown to its full size 30 s after the faults. A move from partition 0 to 1 is cancelled after 1 to 4 s, again and again, with 16 cancellations in the run.
-The seed has bulk requests, pages of 512 bytes and sent logs of 5 KB, and its gateways are throttling. The shrunken timeout of moves is the suspect, but that was not shown. It also fails on a build from before syncs overlapped. No story shows it yet.
+**240002058 was the system's fault,** with no wrong answer: a move lapsed 16 times while it was advancing. The leader counted a move's timeout from the last step that it had *ordered*, and up to four are open at once.
+Here each page was a row of 256 KB, which overfilled a sent log of 5 KB, so the next page waited about 250 ms for the target's checkpoint. Four took longer than the timeout of 1 s, and the source was ready for a fifth only for moments.
+A step that the source or the target reports as finished now counts as progress too. A real cluster, with 60 s, would have needed steps of 15 s. Test: `a_move_lapses_only_once_its_open_steps_have_stopped_finishing`.
+A story with slow disks was tried first. It told the two rules apart only between 65 and 70 ms a sync, so any change of the draws would have broken it.
 
 ## A review of the checks that allow more
 

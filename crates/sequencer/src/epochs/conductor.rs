@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use lockstep_model::{
     Config, Epoch, Event, PartitionId, Time, Zone,
     log::EpochRecord,
-    moves::{Cause, Move, MoveId, Next, Phase, Wishes},
+    moves::{Cause, Move, MoveId, Next, Phase, Wish, Wishes},
     standby::Stage,
 };
 
@@ -22,10 +22,19 @@ const WISH_LIFETIME_REPORTS: u32 = 3;
 pub struct Conductor {
     /// The latest of each replica, and when they came.
     wishes: BTreeMap<(PartitionId, Zone), (Wishes, Time)>,
-    /// The epochs of each move's last steps under this leader, newest first, and since when it has waited.
-    stepped: BTreeMap<MoveId, (Vec<Epoch>, Time)>,
+    stepped: BTreeMap<MoveId, Steps>,
     /// The version of a paused configuration, and when this leader first saw it.
     paused: Option<(u32, Time)>,
+}
+
+/// How far a move has got under this leader.
+struct Steps {
+    /// The epochs of the last ones, newest first.
+    ordered: Vec<Epoch>,
+    /// The last that any replica of the source, and of the target, has finished.
+    finished: [Epoch; 2],
+    /// When either last changed. Open steps may have to finish in turn, and all before the next is ordered.
+    advanced_at: Time,
 }
 
 impl Conductor {
@@ -75,9 +84,9 @@ impl Conductor {
     /// Takes note of an epoch that has just been cut.
     pub fn ordered(&mut self, record: &EpochRecord, context: &mut Context) {
         for id in &record.move_steps {
-            let (steps, since) = self.stepped.get_mut(id).expect("this leader has decided on it");
-            steps.rotate_right(1);
-            (steps[0], *since) = (record.epoch, context.now);
+            let steps = self.stepped.get_mut(id).expect("this leader has decided on it");
+            steps.ordered.rotate_right(1);
+            (steps.ordered[0], steps.advanced_at) = (record.epoch, context.now);
         }
         if let Some(Config { moves, version, .. }) =
             record.config_change.as_ref().map(|it| &*it.config)
@@ -105,10 +114,20 @@ impl Conductor {
     }
 
     fn next(&mut self, active: &Move, context: &Context) -> Option<Next> {
-        let none =
-            || (vec![Epoch(0); context.tuning.sequencer.ordering.max_open_steps], context.now);
-        let &mut (ref steps, since) = self.stepped.entry(active.id).or_insert_with(none);
-        let awaited = [steps[0], steps[steps.len() - 1]];
+        let reported = [active.source, active.target]
+            .map(|it| self.wishes_for(active, it).map(|wish| wish.after).max().unwrap_or_default());
+        let steps = self.stepped.entry(active.id).or_insert_with(|| Steps {
+            ordered: vec![Epoch(0); context.tuning.sequencer.ordering.max_open_steps],
+            finished: reported,
+            advanced_at: context.now,
+        });
+        for (finished, reported) in steps.finished.iter_mut().zip(reported) {
+            if reported > *finished {
+                (*finished, steps.advanced_at) = (reported, context.now);
+            }
+        }
+        let since = steps.advanced_at;
+        let awaited = [steps.ordered[0], steps.ordered[steps.ordered.len() - 1]];
         let [source, target] = [active.source, active.target].map(|partition| {
             let is_worker = active.workers().any(|it| it == partition);
             self.agreed(active, partition, if is_worker { awaited } else { [Epoch(0); 2] })
@@ -129,6 +148,12 @@ impl Conductor {
         }
     }
 
+    fn wishes_for(&self, active: &Move, partition: PartitionId) -> impl Iterator<Item = &Wish> {
+        let heard = Zone::ALL.iter().filter_map(move |&zone| self.wishes.get(&(partition, zone)));
+        let wishes = heard.flat_map(|(wishes, _)| &wishes.moves);
+        wishes.filter(|wish| (wish.id, wish.phase) == (active.id, active.phase))
+    }
+
     /// What a majority of a partition is ready for. One replica's memory is reason enough to cancel.
     ///
     /// To advance, a replica must have finished the last step. To take another, the oldest that may be open.
@@ -138,19 +163,45 @@ impl Conductor {
         partition: PartitionId,
         [last_step, oldest]: [Epoch; 2],
     ) -> Option<Next> {
-        let heard = Zone::ALL.iter().filter_map(|&zone| self.wishes.get(&(partition, zone)));
-        let wishes = heard.flat_map(|(wishes, _)| &wishes.moves).filter(|wish| {
+        let wishes = self.wishes_for(active, partition).filter(|wish| {
             let awaited = match wish.next {
                 Next::Step if wish.may_overlap => oldest,
                 Next::Step | Next::Advance => last_step,
                 Next::Cancel(_) => Epoch(0),
             };
-            (wish.id, wish.phase) == (active.id, active.phase) && wish.after >= awaited
+            wish.after >= awaited
         });
         let nexts = Vec::from_iter(wishes.map(|wish| wish.next));
         let count = |next| nexts.iter().filter(|&&it| it == next).count();
         let is_agreed = |&next: &Next| count(next) >= 2 || next == Next::Cancel(Cause::TooBusy);
         let can_step = count(Next::Step) + count(Next::Advance) >= 2;
         nexts.iter().copied().find(is_agreed).or(can_step.then_some(Next::Step))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{LaneId, NodeId, Settings, Slot, Topology};
+
+    use super::*;
+
+    #[test]
+    fn a_move_lapses_only_once_its_open_steps_have_stopped_finishing() {
+        let (me, topology) =
+            (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 2, lanes: 1 });
+        let mut context = Context::new(me, topology, Settings::default(), 1, Time::default());
+        let (mut config, target) = (Config::first(topology).next(), PartitionId(1));
+        let id = config.begin_move([Slot(0)].into_iter().collect(), target, 512);
+        let mut conductor = Conductor::default();
+        // The source has no room for another page, so only the target has a wish.
+        let mut cancels_after = |finished| {
+            context.now = context.now + context.tuning.sequencer.ordering.move_timeout * 2 / 3;
+            let (phase, after) = (Phase::Copying, Epoch(finished));
+            let moves = vec![Wish { id, phase, after, next: Next::Step, may_overlap: true }];
+            conductor.hear((target, Zone(0)), Wishes { moves, ..Wishes::default() }, context.now);
+            conductor.decide(&config, &context).1.is_some()
+        };
+        let cancellations = [1, 2, 3, 4, 4, 4].map(&mut cancels_after);
+        assert_eq!(cancellations, [false, false, false, false, false, true]);
     }
 }
