@@ -74,8 +74,11 @@ So it returned only once no slot had moved for a round, and by then the lease ha
 It now asks again only if the nodes have changed (`26e5a76e`). In an unpacked cluster that grew from two to four partitions, `replace` of a paused replica failed after 24 s before, and succeeds after 12 s now.
 The test is `statuses_do_not_wait_for_slots_to_stop_moving`.
 
+## Fixed since
+
+- One folder of format 18 among the names, such as an old disk, kept the whole process from starting. A folder that cannot be prepared, for whatever reason, now keeps out only its own replica. `up --packed` gives an old folder a process of its own.
+- Two replicas of one partition could be packed without a word. That is now refused. The test of a replica that cannot run had used such a pair, and now uses a third partition.
+
 ## Left open
 
-- After `upgrade finalise`, one folder of format 18 among the names, such as an old disk, keeps the whole process from starting. The message then wrongly says to wait for `finalise`. Start the others without that name.
-- Two replicas of one partition can be packed without a warning, though the guide says never to.
 - A replica's full or failing disk, real volumes, and more than four replicas in a process were not tested.

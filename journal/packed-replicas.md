@@ -71,6 +71,8 @@ tools/experiment --partitions 36 --lanes 3 --up=--delay-ms=1 --server-cpus 0-25 
 - **The default mode took 13% more CPU than `fcd08019`** here, and the cause is not known. It is not packing: on another such machine, `8e622c49`, just before it, took 177, 184 and 170, and `7ae3a33e` took 169, 179 and 168.
   Only the first of those pairs had a quiet host, and their figures are as low as `fcd08019`'s here, so the 13% may be the machine's. With two partitions at 125,000/s on eight cores it does not: 42, 39 and 38 against 44, 42 and 39, with p99s of 19, 15 and 15 against 22, 19 and 20.
 - **In one packed run of three beside the drop, ordinary trades failed.** No logs were kept, and it is not traced.
+  An independent test, by a model, got the same picture on four busy cores, with 12 partitions and 9,000 trades and claims a second each: waits of several hundred milliseconds, and then trades refused as `overloaded`.
+  It did so in one packed run of two, and in both unpacked ones, which were worse. At 4,000 trades/s, a pause of all nodes for 0.4 s failed none either way. So a want of CPU would explain that run, and nothing points to packing.
 
 ## Threads
 

@@ -9,10 +9,10 @@ use std::{
     process::Command,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
 use lockstep_model::NodeId;
-use lockstep_node::{Listen, NodeOptions, Process, Protection};
+use lockstep_node::{Listen, NodeError, NodeOptions, Process, Protection};
 use lockstep_platform::{Certs, ClusterFile, successor::Successor};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
@@ -138,13 +138,14 @@ impl Home {
     }
 
     pub fn serve(&self, file: &ClusterFile, options: &NodeOptions) -> anyhow::Result<Exit> {
-        self.serve_all(file, vec![options.clone()], false)
+        self.serve_all(file, vec![options.clone()], Vec::new(), false)
     }
 
     fn serve_all(
         &self,
         cluster: &ClusterFile,
         nodes: Vec<NodeOptions>,
+        unfit: Vec<(NodeId, anyhow::Error)>,
         follows_file: bool,
     ) -> anyhow::Result<Exit> {
         let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
@@ -159,6 +160,9 @@ impl Home {
             LogFormat::Text => log.init(),
             LogFormat::Json => log.json().flatten_event(true).init(),
         }
+        for (name, error) in &unfit {
+            tracing::error!("{name} cannot start, and the other replicas go on: {error:#}");
+        }
 
         memory::set_budget(cluster.settings_of(nodes[0].name).memory.budget_bytes);
         match nodes[0].name {
@@ -167,7 +171,8 @@ impl Home {
         }
         let (cluster_path, prepare_thread) = (&self.cluster_path(), memory::prepare_core_thread);
         match &(Process { cluster, cluster_path, nodes, follows_file, prepare_thread }.run()?)[..] {
-            [] => Ok(Exit::Done),
+            [] if unfit.is_empty() => Ok(Exit::Done),
+            [] => Err(NodeError::Failed(unfit.iter().map(|it| it.0).collect()).into()),
             again => Err(self.restart(again, follows_file)).context("cannot restart"),
         }
     }
@@ -214,10 +219,20 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     if names.len() > 1 {
         check_packing(&args)?;
     }
-    names.iter().try_for_each(|&name| home.prepare_folder(name))?;
-    let is_joining = args.joining;
-    let options = |&name| NodeOptions { trust_disk, adopt_log, is_joining, ..home.options(name) };
-    home.serve_all(&home.cluster_file()?, names.iter().map(options).collect(), args.while_listed)
+    let (mut nodes, mut unfit, is_joining) = (Vec::new(), Vec::new(), args.joining);
+    for &name in names {
+        let options = NodeOptions { trust_disk, adopt_log, is_joining, ..home.options(name) };
+        let may_share =
+            if names.len() > 1 { crate::previous::refuse_packing(&options.folder) } else { Ok(()) };
+        match may_share.and_then(|()| home.prepare_folder(name)) {
+            Ok(()) => nodes.push(options),
+            Err(error) => unfit.push((name, error)),
+        }
+    }
+    if nodes.is_empty() {
+        return Err(unfit.swap_remove(0).1);
+    }
+    home.serve_all(&home.cluster_file()?, nodes, unfit, args.while_listed)
 }
 
 /// Refuses what cannot apply to several nodes at once.
@@ -233,12 +248,17 @@ fn check_packing(
         "each replica has ports of its own: give --listen only an address"
     );
     for (at, &name) in names.iter().enumerate() {
-        ensure!(
-            matches!(name, NodeId::Replica(..)),
-            "only replicas can share a process: run {name} by itself"
-        );
+        let NodeId::Replica(partition, _) = name else {
+            bail!("only replicas can share a process: run {name} by itself");
+        };
         ensure!(!names[..at].contains(&name), "--name {name} is given twice");
-        crate::previous::refuse_packing(&home.options(name).folder)?;
+        let is_sibling = |it: &&NodeId| matches!(it, NodeId::Replica(of, _) if *of == partition);
+        if let Some(sibling) = names[..at].iter().find(is_sibling) {
+            bail!(
+                "{sibling} and {name} hold the same partition, and one crash would stop both: run them \
+                 in different processes"
+            );
+        }
     }
     Ok(())
 }

@@ -34,7 +34,8 @@ pub fn refuse_packing(folder: &Path) -> anyhow::Result<()> {
     ensure!(
         !lockstep_migrate::needs_previous_program(folder)?,
         "{} has the previous release's format: run each replica in a process of its own until \
-         `lockstep upgrade finalise`",
+         `lockstep upgrade finalise`. If that has been done, start this replica by itself once, which \
+         converts its folder",
         folder.display()
     );
     Ok(())

@@ -24,6 +24,7 @@ use clap::value_parser;
 use futures::future::join_all;
 use lockstep_client::{Client, Credentials, Error, Options};
 use lockstep_membership::founding::Founding;
+use lockstep_migrate::needs_previous_program;
 use lockstep_model::{NodeId, Topology, Zone, text};
 use lockstep_platform::{Certs, ClusterFile, Overrides};
 use tokio::{
@@ -159,7 +160,9 @@ async fn start(
     let mut packs = BTreeMap::<_, Vec<_>>::new();
     for name in names {
         match name {
-            NodeId::Replica(partition, zone) if *packed => {
+            NodeId::Replica(partition, zone)
+                if *packed && !needs_previous_program(&dir.join(name.to_string()))? =>
+            {
                 packs.entry((topology.dispatcher_of(partition), zone)).or_default().push(name);
             }
             _ => processes.start(name)?,

@@ -41,12 +41,15 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     let existing = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
     for node in existing.iter().flat_map(|file| &file.nodes) {
         crate::migrate::refuse_old(dir, node.name, "")?;
-        if args.packed {
-            crate::previous::refuse_packing(&options(dir, node.name).folder)?;
-        } else if lockstep_migrate::needs_previous_program(&options(dir, node.name).folder)? {
+        if lockstep_migrate::needs_previous_program(&options(dir, node.name).folder)? {
             crate::previous::program()?;
         }
     }
+    // Once any folder has been converted, the upgrade is final, and an older one merely runs by itself.
+    let may_share = |node: NodeId| crate::previous::refuse_packing(&options(dir, node).folder);
+    let names = existing.iter().flat_map(|file| &file.nodes).map(|node| node.name);
+    let stored = names.filter(|&name| args.packed && options(dir, name).folder.exists());
+    stored.map(may_share).reduce(Result::or).transpose()?;
     let (mut file, front_door) = match args.port {
         Some(0) => claim_any_ports(args, existing.as_ref())?,
         port => claim_ports(args, existing.as_ref(), port)?,

@@ -92,16 +92,16 @@ fn a_process_restarts_when_a_folder_is_swapped_and_goes_on_without_a_replica_tha
 #[test]
 fn a_replica_that_cannot_run_or_waits_for_its_volume_holds_up_no_other() {
     let site = Site::new();
-    let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT --packed");
+    let _up = site.up("up --dir shop --partitions 3 --lanes 1 --port PORT --packed");
     kill_packed(&site);
     fs::remove_dir_all(site.path("shop/rep-1-1")).unwrap();
     std::os::unix::fs::symlink("unmounted", site.path("shop/rep-1-1")).unwrap();
     // The third is running elsewhere.
-    let process = site.watch(site.command(&format!("{PACKED} --name rep-0-2")));
+    let process = site.watch(site.command(&format!("{PACKED} --name rep-2-2")));
     site.await_serving("rep-0-1");
     site.signal("rep-0-1", Signal::TERM);
     let (code, log) = process.end();
-    assert!(code == Some(1) && log.contains("have failed, as the log says: rep-0-2"), "{log}");
+    assert!(code == Some(1) && log.contains("have failed, as the log says: rep-2-2"), "{log}");
 }
 
 #[test]
@@ -129,6 +129,7 @@ fn what_cannot_share_a_process_is_refused() {
     for (flags, complaint) in [
         ("--name seq-0-0", "only replicas can share a process"),
         ("--name rep-0-1", "is given twice"),
+        ("--name rep-1-2", "rep-1-1 and rep-1-2 hold the same partition"),
         ("--listen 127.0.0.1:PORT", "give --listen only an address"),
         ("--trust-disk --accept-data-loss", "run that replica by itself"),
     ] {

@@ -1,6 +1,6 @@
 //! Upgrades: from the previous program, which `make previous-program` builds, and to a script that stands in for the next.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, os::unix::fs::PermissionsExt, process::Command};
 
 use lockstep_client::{Client, api};
 use lockstep_model::{
@@ -70,11 +70,24 @@ fn replicas_share_a_process_only_once_the_upgrade_is_finalised() {
     for line in ["up --dir shop --packed", "node --dir shop --name rep-0-0 --name rep-1-0"] {
         site.expect_error(line, "run each replica in a process of its own until");
     }
+    let (folder, old) = (site.path("shop/rep-0-0"), site.path("old"));
+    assert!(Command::new("cp").arg("-a").args([&folder, &old]).status().unwrap().success());
     let up = site.up("up --dir shop");
     site.expect(0, "upgrade finalise");
     assert_all_have_format(&site, FORMAT_VERSION);
+
+    // An old disk keeps only its own replica out of a process.
+    ["rep-0-0", "rep-1-0"].into_iter().for_each(|name| kill(&site, name));
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(old, folder).unwrap();
+    let process = site.watch(site.command("node --dir shop --name rep-0-0 --name rep-1-0"));
+    site.await_serving("rep-1-0");
+    site.signal("rep-1-0", Signal::TERM);
+    let (code, log) = process.end();
+    assert!(code == Some(1) && log.contains("start this replica by itself once"), "{log}");
     assert!(up.stop(Signal::TERM));
     let _up = site.up("up --dir shop --packed");
+    assert_all_have_format(&site, FORMAT_VERSION);
     assert!(site.expect(0, "get coins").out.contains('5'));
 }
 
