@@ -245,3 +245,14 @@ because the promise is: the feed does not yet say in which epochs the clocks dis
 
 An independent review, by a model, confirmed the cause from the record, and made the first replacement stricter. No unit test covers the exception.
 It also read three other replaced tests. It found the revocation's as strict. H70's story no longer names the phase in which the replica stalls, and the resent loan's story in `wide_reads.rs` is weaker: it should also bound its runs.
+
+## A second look at changed tests
+
+An independent test, by a model, read the tests that only their authors had changed.
+
+| Test | Verdict | Now |
+|---|---|---|
+| the feed's times | Too weak. A timer or a lost answer had no sending time, so it hid a time that was late and advancing. A time that never caught up passed | Each transaction is held to the latest sending before it, and the last one must be on time. A unit test has seven cases |
+| `damaged_log_tail.py` | It never met an overlapping record, and nor could the promise check's blanked block | Both follow such records. Two more cases blank one on slow disks. With the check of the durable end removed, the script fails in the first of them, where the older cases before it pass |
+| `wide_reads.rs` | Its bound grew with the number of runs | At most two runs |
+| H11 in `skew.rs` | Within the guarantees, which let lent keys wait. But only 2 of 12 draws show it, so most changes of the protocol would have passed for a fix | It tries up to 23 draws. The passing story beside it still rests on one draw, and so fails on about one new draw in six |

@@ -171,12 +171,17 @@ fn a_pause_holds_up_only_what_follows_from_trades_ordered_before_it_was_known() 
     assert!(fates[Fate::Unexplained] < 1.0);
 }
 
-/// A busy player trades with the partition just before this pause. In about half of the draws that beat, or the next,
-/// is then held up as a whole.
+/// If a busy player trades with the partition just before its pause, that beat, or the next, may be held up as a whole.
+/// Only some draws show that, so the issue counts as fixed only if it shows in none of them.
 #[test]
 #[should_panic = "wait for where they were hosted"]
 fn known_issue_h11_a_pause_holds_up_no_trade_that_only_shares_a_beat() {
-    let Pause { fates, ordered_knowingly } = pause_a_partition(1);
-    assert_eq!(ordered_knowingly, 0);
-    assert!(fates[Fate::Unexplained] < 1.0, "trades wait for where they were hosted: {fates:?}");
+    for seed in 1..24 {
+        let Pause { fates, ordered_knowingly } = pause_a_partition(seed);
+        assert_eq!(ordered_knowingly, 0);
+        assert!(
+            fates[Fate::Unexplained] < 1.0,
+            "trades wait for where they were hosted: {fates:?}"
+        );
+    }
 }

@@ -64,6 +64,7 @@ fn a_loan_that_found_no_room_is_sent_again_once() {
     // One transaction alone may pass the inbox's share.
     scenario.kinds[Kind::Bulk] = 1;
     let (replies, runs) = replies_for_a_wide_read(scenario, 2);
+    assert!(runs <= 2.0, "the read ran {runs} times");
     // A second copy's loans may all find room.
     assert!((0.5..=runs).contains(&replies), "{replies} replies for each lender in {runs} runs");
 }
