@@ -103,7 +103,7 @@ def wait_for(condition, what):
 
 
 class Cluster:
-    """A cluster of `lockstep up`, whose killed nodes are started again by `lockstep node`, each alone."""
+    """A cluster of `lockstep up`. `lockstep node` starts its killed nodes again, each alone."""
 
     def __init__(self, program, folder, port, is_packed=False):
         self.program, self.folder, self.port, self.is_packed = program, folder, port, is_packed
@@ -151,7 +151,7 @@ class Cluster:
             for line in children.splitlines()
             for name in re.findall(r"--name (\S+)", line)
         }
-        # A packed process stops a replica that a resize has removed, but its arguments still name it.
+        # A packed process stops a replica that a resize has removed, but its arguments keep it.
         listed, counts = self.addresses(), Counter(pid for _, pid in named)
         self.removed |= {it for it in named if it[0] not in listed and counts[it[1]] > 1}
         pids = dict(named - self.removed)
