@@ -57,6 +57,8 @@ type Committed struct {
 	Result []byte
 	// Rows are what a read found, in key order.
 	Rows []Row
+	// Age is at most how old those were when a read with a MaxAge was sent.
+	Age time.Duration
 }
 
 // An Outcome is what is on record for a request id. Exactly one field is set.
@@ -96,6 +98,7 @@ func position(at *pb.Position) Position {
 
 func committed(answer *pb.Answer) *Committed {
 	result := &Committed{Position: position(answer.Position), Result: answer.Result}
+	result.Age = time.Duration(answer.GetAgeMs()) * time.Millisecond
 	for _, row := range answer.Rows {
 		result.Rows = append(result.Rows, Row{string(row.Key), row.Value})
 	}

@@ -29,6 +29,10 @@ func Connect(ctx context.Context, endpoints string, config Config) (*Client, err
 	if err != nil {
 		return nil, err
 	}
+	zone, err := config.zone()
+	if err != nil {
+		return nil, err
+	}
 	asked := time.Now()
 	cluster, err := describe(ctx, endpoints, dial)
 	if err != nil {
@@ -38,6 +42,7 @@ func Connect(ctx context.Context, endpoints string, config Config) (*Client, err
 	if err != nil {
 		return nil, err
 	}
+	routes.replicas.zone = zone
 	go routes.seek(strings.Split(endpoints, ","))
 	routes.time.hear(cluster.LogTimeMs, asked)
 	return &Client{routes}, nil

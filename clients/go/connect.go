@@ -30,12 +30,15 @@ const (
 	byteOrderMark = "\uFEFF"
 )
 
-// Config says how to reach a secure cluster. What is left empty comes from the environment.
+// Config says how to reach a cluster. What is left empty comes from the environment.
 type Config struct {
 	// CA is the path of the cluster's CA certificate, and turns TLS on. Default: $LOCKSTEP_CA.
 	CA string
 	// Token is sent with every call, and never without TLS. Default: $LOCKSTEP_TOKEN.
 	Token string
+	// Zone is "0", "1" or "2". Reads with a MaxAge go first to the replicas there. Default:
+	// $LOCKSTEP_ZONE, or else a random one.
+	Zone string
 }
 
 type dialer func(address string) (*grpc.ClientConn, error)

@@ -66,6 +66,11 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answerBy := time.Now().Add(timeout - clamp(timeout/10, 0, grace))
+	if read := request.GetRead(); read != nil && read.MaxAgeMs != nil {
+		if answer := readAtReplicas(ctx, rs, request, answerBy); answer != nil {
+			return answer
+		}
+	}
 	var known knowledge
 	var last *route
 	var arrivedBy time.Time
@@ -142,6 +147,7 @@ func send(ctx context.Context, rs *routes, r *route, request *pb.Request, replie
 	ctx, checked := rs.stamp(ctx, r, request)
 	answer, err := r.stub.Execute(ctx, request, grpc.Trailer(&trailer))
 	rs.hearMark(answer.GetHistory(), checked)
+	rs.replicas.see(answer.GetPosition())
 	rs.settle(r, answer, time.Since(sent))
 	if err != nil {
 		answer = answerFor(err, trailer)

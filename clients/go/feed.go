@@ -132,6 +132,9 @@ func (f *Feed) read(ctx context.Context) (*FeedPage, error) {
 		return nil, err
 	}
 	f.routes.hearMark(page.History, checked)
+	if count := len(page.Transactions); count > 0 {
+		f.routes.replicas.see(page.Transactions[count-1].Position)
+	}
 	f.request.Cursor = page.Cursor
 	return feedPage(page), nil
 }

@@ -2,7 +2,12 @@
 
 package lockstep
 
-import "lockstep.invalid/lockstep.git/clients/go/internal/pb"
+import (
+	"math"
+	"time"
+
+	"lockstep.invalid/lockstep.git/clients/go/internal/pb"
+)
 
 // An Operation is a [Read], an [Update] or a [Call].
 type Operation interface {
@@ -16,6 +21,9 @@ type Read struct {
 	// Each prefix must contain a whole {tag}.
 	Prefixes []string
 	Ranges   []Range
+	// A positive MaxAge lets the rows be that old, so that one replica can answer at once. They are
+	// never older than what this client has seen or written.
+	MaxAge time.Duration
 }
 
 // A Range is one page of the rows under a prefix. It costs the same however many rows the prefix has.
@@ -111,6 +119,10 @@ func Deposit(key string, n int64) Mutation {
 
 func (r Read) encode() (*pb.Request, bool) {
 	read := &pb.Read{Keys: asBytes(r.Keys), Prefixes: asBytes(r.Prefixes), Ranges: asRanges(r.Ranges)}
+	if r.MaxAge > 0 {
+		maxAgeMs := uint32(clamp(r.MaxAge, 0, math.MaxUint32*time.Millisecond).Milliseconds())
+		read.MaxAgeMs = &maxAgeMs
+	}
 	return &pb.Request{Operation: &pb.Request_Read{Read: read}}, false
 }
 

@@ -70,11 +70,31 @@ func (t topology) home(request *pb.Request) (partition uint32, known bool) {
 	if len(key) == 0 || t.partitions == 0 {
 		return 0, false
 	}
+	return t.partitionOf(key), true
+}
+
+func (t topology) partitionOf(key []byte) uint32 {
 	slot := uint32(xxh3.Hash(tagOf(key)) % slots)
 	if len(t.owners) > 0 {
-		return t.owners[int(slot)%len(t.owners)], true
+		return t.owners[int(slot)%len(t.owners)]
 	}
-	return slot % t.partitions, true
+	return slot % t.partitions
+}
+
+// onlyPartition gives the partition that has all the keys of a read, if one does.
+func (t topology) onlyPartition(read *pb.Read) (partition uint32, isOnOne bool) {
+	keys := append(append([][]byte{}, read.Keys...), read.Prefixes...)
+	for _, page := range read.Ranges {
+		keys = append(keys, page.Prefix)
+	}
+	for i, key := range keys {
+		if other := t.partitionOf(key); i == 0 {
+			partition = other
+		} else if other != partition {
+			return 0, false
+		}
+	}
+	return partition, len(keys) > 0
 }
 
 func firstKey(request *pb.Request) []byte {

@@ -63,6 +63,7 @@ type routes struct {
 	agree  context.CancelFunc
 
 	throttles throttles
+	replicas  replicas
 
 	mu sync.Mutex
 	// By name. The random order of a map spreads clients that are mostly idle over the lanes.
@@ -129,6 +130,9 @@ func (rs *routes) follow(cluster *pb.Cluster) error {
 		go rs.watch(rs.all[node.Name])
 	}
 	rs.replacements = replacements
+	if rs.open.Err() == nil {
+		rs.replicas.follow(cluster)
+	}
 	return nil
 }
 
@@ -152,6 +156,7 @@ func (rs *routes) close() {
 	for _, r := range rs.all {
 		r.conn.Close()
 	}
+	rs.replicas.follow(nil)
 }
 
 // pick chooses the route for a request's next copy, and counts it as owed. It returns nil if none

@@ -75,6 +75,8 @@ class Story:
     def take(self, step: Json) -> None:
         if "via_lane" in step:
             eventually(lambda: self.is_answered_by_leader(step))
+        elif "via_replica" in step:
+            eventually(lambda: self.is_answered_by_replica(step))
         elif "caught_by" in step:
             eventually(lambda: self.is_caught(step))
         elif "send" in step:
@@ -154,9 +156,19 @@ class Story:
         ]
         return busy == [(step["via_lane"], True)]
 
+    def is_answered_by_replica(self, step: Json) -> bool:
+        """Whether that replica answered all, and no sequencer did. The first reads dial it."""
+        before = self.nodes()
+        self.send(step)
+        gained = {name: reads(node) - reads(before[name]) for name, node in self.nodes().items()}
+        busy = [(name, count) for name, count in gained.items() if count]
+        return len(busy) == 1 and matches(step["via_replica"], busy[0][0])
+
+    def nodes(self) -> dict[str, Json]:
+        return {it["name"]: it for it in json.loads(self.cluster.run("status", "--json"))["nodes"]}
+
     def sequencers(self) -> dict[str, Json]:
-        nodes = json.loads(self.cluster.run("status", "--json"))["nodes"]
-        return {node["name"]: node for node in nodes if "lane" in node}
+        return {name: node for name, node in self.nodes().items() if "lane" in node}
 
     def ask(self, requests: list[Json]) -> list[Json]:
         assert self.client and self.client.stdin
@@ -189,6 +201,10 @@ def is_dated(id: str) -> bool:
 
 def commits(node: Json) -> int:
     return int((node["counters"] or {}).get("committed", 0))
+
+
+def reads(node: Json) -> int:
+    return commits(node) + int((node["counters"] or {}).get("read_served", 0))
 
 
 def fits(expected: Any, actual: Any) -> bool:
@@ -224,6 +240,15 @@ def test_secure(case: str, secure_cluster: Cluster, command: list[str]) -> None:
 @pytest.mark.parametrize("case", [case for case in CASES if case.startswith("lanes:")])
 def test_lanes(case: str, two_lanes: Cluster, command: list[str]) -> None:
     tell(case, two_lanes, command)
+
+
+def test_format_18_gives_a_read_of_bounded_age_a_strict_answer(command: list[str]) -> None:
+    read = {"op": "read", "keys": ["{ann}/a"], "max_age_ms": 60_000}
+    old = ROOT / "target/old/886f6d45/lockstep"
+    with running("--partitions", "1", program=old) as it, closing(Story(it, command)) as story:
+        for value in "12":
+            it.run("put", "{ann}/a", value)
+            story.take({"send": read, "expect": {"rows": [["{ann}/a", value]]}})
 
 
 def test_megabytes_arrive_whole(secure_cluster: Cluster, command: list[str]) -> None:

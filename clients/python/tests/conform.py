@@ -15,7 +15,7 @@ Json = dict[str, Any]
 async def main() -> None:
     try:
         client = await lockstep.connect(sys.argv[1])
-    except lockstep.Error as error:
+    except (lockstep.Error, ValueError) as error:
         print(json.dumps({"error": str(error)}))
         return
     print("{}", flush=True)
@@ -64,7 +64,8 @@ def operation(op: str, fields: Json) -> lockstep.Operation:
     if "ranges" in fields:
         fields = {**fields, "ranges": [lockstep.Range(**each) for each in fields["ranges"]]}
     if op == "read":
-        return lockstep.Read(**fields)
+        max_age_ms = fields.pop("max_age_ms", None)
+        return lockstep.Read(**fields, max_age=max_age_ms and max_age_ms / 1000)
     if op == "call":
         return lockstep.Call(**fields)
     update = lockstep.Update()
@@ -78,7 +79,8 @@ def describe(answer: lockstep.Committed | lockstep.Error) -> Json:
     head = {"status": type(answer).__name__.lower(), "position": position}
     if isinstance(answer, lockstep.Committed):
         rows = [(key.decode(), value.decode()) for key, value in answer.rows.items()]
-        return {**head, "result": answer.result.decode(), "rows": rows}
+        age_ms = round(1000 * answer.age)
+        return {**head, "result": answer.result.decode(), "rows": rows, "age_ms": age_ms}
     reason = {"code": answer.code, "message": answer.message, "retryable": answer.retryable}
     return {**head, **reason, "id": (answer.id or b"").decode()}
 

@@ -21,6 +21,8 @@ export interface Committed {
   result: Buffer;
   /** What a read found, in key order. */
   rows: Row[];
+  /** At most how old those were when a read with a `maxAgeMs` was sent. */
+  ageMs: number;
 }
 
 /** One version of some deployed procedures. */
@@ -91,7 +93,8 @@ export function position(at: pb.Position | undefined): Position {
 
 export function committed(answer: pb.Answer): Committed {
   const rows = answer.rows.map((row) => ({ key: buffer(row.key), value: buffer(row.value) }));
-  return { position: position(answer.position), result: buffer(answer.result), rows };
+  const ageMs = answer.ageMs ?? 0;
+  return { position: position(answer.position), result: buffer(answer.result), rows, ageMs };
 }
 
 export function moduleOf(info: pb.Module): Module {

@@ -21,7 +21,8 @@ import type { FeedRequest } from "./lockstep/v1/feed_pb.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { type ConnectOptions, describe, readAccess } from "./node.js";
 import { build, count, encode, known, Read, refuseMore, text, Update } from "./operation.js";
-import type { Data, Operation } from "./operation.js";
+import type { Data, Operation, ReadKeys } from "./operation.js";
+import { chooseZone } from "./replicas.js";
 import { Routes } from "./routes.js";
 
 const TIMEOUT_MS = 10_000;
@@ -41,6 +42,8 @@ export interface RequestOptions extends TimeoutOptions {
   id?: Data | undefined;
 }
 
+export type GetOptions = RequestOptions & Pick<ReadKeys, "maxAgeMs">;
+
 /** Finds the cluster from HOST:PORT of any of its nodes, or several joined by commas. */
 export async function connect(
   endpoints: string,
@@ -53,11 +56,11 @@ export async function connect(
     createXXHash3(),
     createCRC32(),
   ]);
-  const asked = now();
+  const [zone, asked] = [chooseZone(options.zone), now()];
   const cluster = await describe(text(endpoints), access);
   const ids = new Ids(cluster.requestTtlS, crc32);
   ids.hear(cluster.logTimeMs, asked);
-  const routes = new Routes(cluster, access, ids, xxh3);
+  const routes = new Routes(cluster, access, ids, xxh3, zone);
   void routes.seek(endpoints.split(","));
   return new Client(routes);
 }
@@ -115,9 +118,10 @@ export class Client {
   }
 
   /** Reads one key. */
-  async get(key: Data, options?: TimeoutOptions, ...more: never[]): Promise<Buffer | undefined> {
+  async get(key: Data, given: GetOptions = {}, ...more: never[]): Promise<Buffer | undefined> {
     refuseMore(more);
-    return (await this.execute(new Read({ keys: [key] }), options)).rows[0]?.value;
+    const { maxAgeMs, ...options } = known(given, ["maxAgeMs", "id", "timeoutMs"]);
+    return (await this.execute(new Read({ keys: [key], maxAgeMs }), options)).rows[0]?.value;
   }
 
   /**

@@ -56,6 +56,10 @@ export class Courier {
 
   /** Also gives the request an id, if the client is to make that. */
   async deliver(request: pb.Request, timeoutMs: number): Promise<pb.Answer> {
+    const { replicas, quietAfterMs } = this.#routes;
+    const given = request.operation.case === "read" ? request.operation.value : undefined;
+    const read = given?.maxAgeMs === undefined ? undefined : replicas.bound(given);
+    if (read) request.operation = { case: "read", value: read };
     const operation = encoded({ operation: request.operation });
     if (operation.length > MAX_MESSAGE_BYTES / 2) {
       return refused("invalid", "the request is too large: split it up", { retryable: false });
@@ -72,6 +76,10 @@ export class Courier {
       return refused("client_full", "too many requests are in flight", { retryable: true });
     }
     try {
+      if (read?.maxAgeMs !== undefined && request.id.length === 0) {
+        const found = await replicas.read(read, delivery.deadlineMs, quietAfterMs);
+        if (found) return found;
+      }
       const avoided: number[] = [];
       let answer = await pursue(this.#routes, delivery, avoided);
       // No caller has seen an id that the client made, so a new one can take its place.

@@ -80,7 +80,7 @@ export async function* pages(
     const neededMs = Math.min(4 * (performance.now() - askedMs), MAX_PAGE_TIMEOUT_MS);
     timeoutMs = Math.max(neededMs, page ? PAGE_TIMEOUT_MS : timeoutMs);
     if (page) {
-      routes.hearMark(page.history, checked);
+      routes.hearMark(page.history, checked, page.transactions.at(-1)?.position);
       request.cursor = page.cursor;
       yield { transactions: page.transactions.map(transaction), cursor: page.cursor };
     } else {

@@ -9,7 +9,7 @@
 export { Aborted, LockstepError, Refused, Saved, Unknown } from "./answer.js";
 export type { Committed, Module, Position, Row } from "./answer.js";
 export { connect } from "./client.js";
-export type { Client, RequestOptions, TimeoutOptions } from "./client.js";
+export type { Client, GetOptions, RequestOptions, TimeoutOptions } from "./client.js";
 export type { FeedOptions, FeedPage, FeedTransaction, FeedWrite } from "./feed.js";
 export type { ConnectOptions } from "./node.js";
 export { Call, Read, Update } from "./operation.js";

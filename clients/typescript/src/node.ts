@@ -19,6 +19,11 @@ export interface ConnectOptions {
   ca?: string | undefined;
   /** By default, $LOCKSTEP_TOKEN. It is never sent without TLS. */
   token?: string | undefined;
+  /**
+   * From 0 to 2. Reads with a `maxAgeMs` go first to the replicas there. By default,
+   * $LOCKSTEP_ZONE, or else a random one.
+   */
+  zone?: number | undefined;
 }
 
 /** What a secure cluster asks of a client. */
@@ -29,7 +34,7 @@ export interface Access {
 }
 
 export async function readAccess(options: ConnectOptions): Promise<Access> {
-  let { ca, token } = known(options, ["ca", "token"]);
+  let { ca, token } = known(options, ["ca", "token", "zone"]);
   ca ||= process.env.LOCKSTEP_CA;
   token = (token || process.env.LOCKSTEP_TOKEN)?.trim();
   if (!ca) return {};

@@ -26,6 +26,11 @@ export interface ReadKeys {
   /** Each must contain a whole {tag}. */
   prefixes?: readonly Data[];
   ranges?: readonly Range[];
+  /**
+   * Lets the rows be this old, so that one replica can answer at once. They are never older than
+   * what this client has seen or written.
+   */
+  maxAgeMs?: number | undefined;
 }
 
 /** What a procedure may touch. */
@@ -51,8 +56,10 @@ export class Read {
 
   constructor(wanted: ReadKeys, ...more: never[]) {
     refuseMore(more);
-    const { keys, prefixes, ranges } = known(wanted, ["keys", "prefixes", "ranges"]);
+    known(wanted, ["keys", "prefixes", "ranges", "maxAgeMs"]);
+    const { keys, prefixes, ranges, maxAgeMs } = wanted;
     this[MESSAGE] = create(pb.ReadSchema, {
+      maxAgeMs: maxAgeMs === undefined ? undefined : count(maxAgeMs),
       keys: each(keys, encode),
       prefixes: each(prefixes, encode),
       ranges: each(ranges, range),

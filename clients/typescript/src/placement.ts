@@ -9,14 +9,26 @@ const CLOSE = "}".charCodeAt(0);
 const NOTHING = new Uint8Array();
 
 /** `slotOwners` is empty until the cluster has been resized. */
+type Shape = Pick<pb.Cluster, "partitions" | "slotOwners">;
+
 export function homePartition(
   request: pb.Request,
-  { partitions, slotOwners }: Pick<pb.Cluster, "partitions" | "slotOwners">,
+  shape: Shape,
   xxh3: IHasher,
 ): number | undefined {
   const key = firstKey(request);
   const tag = explicitTag(request.id) ?? (key.length ? tagOf(key) : request.id);
-  if (!tag.length || !partitions) return undefined;
+  return tag.length && shape.partitions ? partitionOf(tag, shape, xxh3) : undefined;
+}
+
+/** The partition that has all the keys of a read, if one does. */
+export function onlyPartition(read: pb.Read, shape: Shape, xxh3: IHasher): number | undefined {
+  const keys = [...read.keys, ...read.prefixes, ...read.ranges.map((it) => it.prefix)];
+  const homes = keys.map((key) => partitionOf(tagOf(key), shape, xxh3));
+  return homes.every((it) => it === homes[0]) ? homes[0] : undefined;
+}
+
+function partitionOf(tag: Uint8Array, { partitions, slotOwners }: Shape, xxh3: IHasher) {
   const slot = parseInt(xxh3.init().update(tag).digest().slice(-4), 16) % SLOTS;
   return slotOwners.length ? slotOwners[slot % slotOwners.length] : slot % partitions;
 }

@@ -29,6 +29,7 @@ import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { type Access, CallError, describe, Node } from "./node.js";
 import { Outbox } from "./outbox.js";
 import { firstKey, homePartition } from "./placement.js";
+import { Replicas } from "./replicas.js";
 import { branchOf, Witnesses } from "./witnesses.js";
 
 // A sequencer is quiet after twice the usual wait, within these bounds.
@@ -61,6 +62,7 @@ export class Routes {
   /** Once the client's history is known to be lost, the answer to every further request. */
   historyChanged: pb.Answer | undefined;
   readonly ids: Ids;
+  readonly replicas: Replicas;
   readonly #access: Access;
   readonly #xxh3: IHasher;
   #cluster: pb.Cluster;
@@ -75,8 +77,12 @@ export class Routes {
   /** The greatest history mark among the answers. Each call presents it. */
   #history: string;
 
-  constructor(cluster: pb.Cluster, access: Access, ids: Ids, xxh3: IHasher) {
+  constructor(cluster: pb.Cluster, access: Access, ids: Ids, xxh3: IHasher, zone: number) {
     this.ids = ids;
+    this.replicas = new Replicas(access, xxh3, zone, {
+      history: () => this.#history,
+      hear: (answer, _, checked) => this.hearMark(answer.history, checked, answer.position),
+    });
     this.#access = access;
     this.#xxh3 = xxh3;
     this.#cluster = cluster;
@@ -129,6 +135,7 @@ export class Routes {
 
   close(): void {
     this.isOpen = false;
+    this.replicas.close();
     for (const route of this.#all.splice(0)) route.node.close();
   }
 
@@ -159,6 +166,7 @@ export class Routes {
       this.#all.splice(randomInt(this.#all.length + 1), 0, route);
       void this.#watch(route);
     }
+    this.replicas.follow(cluster);
     this.#replacements = cluster.nodes.reduce((sum, info) => sum + info.replacements, 0);
   }
 
@@ -253,14 +261,16 @@ export class Routes {
     return this.#history;
   }
 
-  hearMark(heard: string, checked: string): void {
+  /** `position` is the newest that comes with the mark. */
+  hearMark(heard: string, checked: string, position: pb.Position | undefined): void {
+    this.replicas.see(position);
     this.#history = markToKeep(this.#history, heard, checked);
   }
 
   #hear(route: Route, answer: pb.Answer, sent: Moment, checked: string): void {
     route.silentSinceMs = performance.now();
     route.quiet = false;
-    this.hearMark(answer.history, checked);
+    this.hearMark(answer.history, checked, answer.position);
     if (answer.reason?.code === "history_changed") this.historyChanged = answer;
     // Only a sequencer that has just had the request ordered is sure to know the present time.
     if (answer.position || isExpired(answer)) this.ids.hear(answer.logTimeMs, sent);

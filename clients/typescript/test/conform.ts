@@ -19,6 +19,7 @@ interface Line extends ReadKeys, CallKeys {
   timeout_ms: number;
   id?: string;
   saved_only?: boolean;
+  max_age_ms?: number;
   key: string;
   name: string;
   file: string;
@@ -77,7 +78,7 @@ async function follow(client: Client, { cursor, prefixes, count }: Line): Promis
 
 function operation(line: Line): Operation {
   const { keys, prefixes, ranges, writes, reads, deposits, discover } = line;
-  if (line.op === "read") return new Read({ keys, prefixes, ranges });
+  if (line.op === "read") return new Read({ keys, prefixes, ranges, maxAgeMs: line.max_age_ms });
   if (line.op === "call") {
     const { write_prefixes: writePrefixes, read_prefixes: readPrefixes } = line;
     const declared = { writes, writePrefixes, reads, readPrefixes, deposits, ranges, discover };
@@ -115,7 +116,8 @@ function describe(answer: Committed | LockstepError): object {
     return { status: name.toLowerCase(), position, code, message, retryable, id: id.toString() };
   }
   const rows = answer.rows.map(({ key, value }) => [key.toString(), value.toString()]);
-  return { status: "committed", position, result: answer.result.toString(), rows };
+  const result = answer.result.toString();
+  return { status: "committed", position, result, rows, age_ms: answer.ageMs };
 }
 
 /** JSON.parse would round an amount beyond 2 ** 53, so those are quoted first. */

@@ -87,6 +87,9 @@ pub struct Args {
     /// Reads for each trade. Real traffic has 2.4.
     #[arg(long, default_value_t = 0.0, value_parser = |text: &str| within(text, 0.0..=1000.0), help_heading = REALISM)]
     pub reads: f64,
+    /// Lets the reads of `--reads` be this old. They then read a wallet's key at one replica, and call no procedure.
+    #[arg(long, value_name = "MS", help_heading = REALISM)]
+    pub read_age_ms: Option<u32>,
     /// Reads a second of the 100 wallets of `--drop-bots`.
     #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
     pub bot_reads: f64,

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 use crate::{
     Args, crowd,
     ledger::{Books, Ledger, SetSum, lock},
-    market::{Op, Text, join},
+    market::{self, Op, Text, join},
     population::Population,
     retrying::resend_window,
     tally::{Ending, Pace, Sample, Tally, grown},
@@ -58,6 +58,8 @@ struct Flight {
     unanswered: u8,
     retry: bool,
     in_doubt: bool,
+    /// For a read of one wallet.
+    max_age_ms: Option<u32>,
     /// The first outcome, which every later one must equal.
     outcome: Option<(Option<Position>, SetSum)>,
 }
@@ -236,6 +238,7 @@ impl Generator<'_> {
             intended,
             unanswered: 0,
             retry: repeats && self.drawer.chance(self.stage.args.retries),
+            max_age_ms: self.stage.args.read_age_ms.filter(|_| class == Class::Read),
             in_doubt: false,
             outcome: None,
         });
@@ -267,6 +270,9 @@ impl Generator<'_> {
     fn copy(&mut self, flight: usize) -> Request {
         let flight = &mut self.flights[flight];
         flight.unanswered += 1;
+        if let (Op::View(wallets), Some(max_age_ms)) = (&flight.op, flight.max_age_ms) {
+            return market::glance(wallets[0].player, Duration::from_millis(max_age_ms.into()));
+        }
         let (names, serial) = (&self.stage.ledger.names, flight.serial);
         let new_id = |tag: &[u8]| match self.stage.args.chosen_ids {
             true => join(&[tag, &names.unique(serial)]),
@@ -277,7 +283,13 @@ impl Generator<'_> {
         if self.stage.args.unthrottled { request.unthrottled() } else { request }
     }
 
-    fn on_answer(&mut self, ticket: Ticket, answer: Answer, at: Instant) {
+    fn on_answer(&mut self, ticket: Ticket, mut answer: Answer, at: Instant) {
+        // The ledger checks a wallet that was read as it does one that a procedure returns.
+        if let Answer::Committed(committed) = &mut answer
+            && let Some(wallet) = committed.rows.pop()
+        {
+            committed.result = wallet.value;
+        }
         match ticket.class {
             Some(class) => self.time(class, ticket, &answer, at),
             None => self.resolving -= 1,

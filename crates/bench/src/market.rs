@@ -1,9 +1,9 @@
 //! The marketplace as the benchmark uses it: names, keys, and each operation as a request.
 //! `examples/marketplace/README.md` has the schema.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, time::Duration};
 
-use lockstep_client::{Call, Request};
+use lockstep_client::{Call, Read, Request};
 use lockstep_model::Placement;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
@@ -314,6 +314,10 @@ impl Names {
 pub fn scan(player: Player) -> Request {
     let call = Call::new("marketplace.inventory").number(player);
     call.read_prefix(item_key(&decimal(player), b"")).into()
+}
+
+pub fn glance(player: u32, max_age: Duration) -> Request {
+    Read::new().key(coins_key(&decimal(player))).max_age(max_age).into()
 }
 
 fn view(players: impl IntoIterator<Item = Text>) -> Request {

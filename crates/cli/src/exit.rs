@@ -62,7 +62,7 @@ impl Exit {
             Some(Error::Unreachable(_)) => Exit::Unreachable,
             Some(Error::NotCommitted(_)) if error.is::<PartlyDone>() => Exit::Unknown,
             Some(Error::NotCommitted(answer)) => Exit::of(answer),
-            Some(Error::Credentials(_)) | None => Exit::Error,
+            Some(Error::Credentials(_) | Error::Zone(_)) | None => Exit::Error,
         }
     }
 }

@@ -121,7 +121,7 @@ One key prints its bare value, and anything more a table. Exits 7 if a named key
 Examples:
   lockstep get '{alice}/coins'
   lockstep get '{bob}/coins' --prefix '{alice}/'
-  lockstep get --prefix '{board}/' --limit 20 --reverse")]
+  lockstep get --prefix '{board}/' --limit 20 --reverse --max-age 1s")]
 pub struct Get {
     #[arg(value_name = "KEY", required_unless_present = "prefix")]
     keys: Vec<OsString>,
@@ -137,6 +137,9 @@ pub struct Get {
     /// Go from the greatest key down
     #[arg(long, requires = "limit")]
     reverse: bool,
+    /// Accept rows that are this old, as in 500ms or 1s. Such a read takes no locks
+    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    max_age: Option<Duration>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -150,6 +153,7 @@ impl Get {
                 .after(self.after.as_deref().unwrap_or_default().as_bytes());
             read.range(if self.reverse { range.reverse() } else { range })
         });
+        let read = self.max_age.into_iter().fold(read, Read::max_age);
         let answer = self.connection.open().await?.execute(read).await;
         let Answer::Committed(client::Committed { rows, .. }) = &answer else {
             return Ok(report(&answer, &self.connection));

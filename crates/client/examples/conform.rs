@@ -46,7 +46,9 @@ async fn run(client: &Client, fields: &Value) -> Value {
         "read" => {
             let read =
                 texts("prefixes").fold(texts("keys").fold(Read::new(), Read::key), Read::prefix);
-            list("ranges").map(range).fold(read, Read::range).into()
+            let read = list("ranges").map(range).fold(read, Read::range);
+            let max_age = fields["max_age_ms"].as_u64().map(Duration::from_millis);
+            max_age.into_iter().fold(read, Read::max_age).into()
         }
         "update" => list("checks").chain(list("mutations")).fold(Update::new(), extend).into(),
         _ => {
@@ -117,6 +119,7 @@ fn describe(answer: &Answer) -> Value {
         object["result"] = json!(utf8(&committed.result));
         object["rows"] =
             committed.rows.iter().map(|row| json!([utf8(&row.key), utf8(&row.value)])).collect();
+        object["age_ms"] = json!(committed.age.unwrap_or_default().as_millis() as u64);
         object["found"] = json!(committed.found.as_deref().map(describe));
     }
     object

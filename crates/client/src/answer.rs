@@ -30,6 +30,8 @@ pub struct Committed {
     pub result: Bytes,
     /// What a read found, in key order.
     pub rows: Vec<api::Row>,
+    /// For a read of bounded age: at most how old its rows were when it was sent.
+    pub age: Option<Duration>,
     /// The modules listed, or the version that a change to a module created.
     pub modules: Vec<api::Module>,
     /// What a look-up found.
@@ -86,13 +88,14 @@ pub(crate) fn reason(code: &str, message: impl Into<String>, retryable: bool) ->
 impl From<api::Answer> for Answer {
     fn from(answer: api::Answer) -> Answer {
         let status = answer.status();
-        let api::Answer { position, reason, result, rows, modules, found, .. } = answer;
+        let api::Answer { position, reason, result, rows, modules, found, age_ms, .. } = answer;
         let api::Position { epoch, index } = position.unwrap_or_default();
         let position = Position { epoch: Epoch(epoch), index };
         match status {
             Status::Committed => {
                 let found = found.map(|found| Box::new(Answer::from(*found)));
-                Answer::Committed(Committed { position, result, rows, modules, found })
+                let age = age_ms.map(|millis| Duration::from_millis(millis.into()));
+                Answer::Committed(Committed { position, result, rows, age, modules, found })
             }
             Status::Aborted => Answer::Aborted(position, reason.unwrap_or_default()),
             Status::Saved => Answer::Saved(position),
@@ -111,11 +114,12 @@ impl From<Answer> for api::Answer {
             reason: answer.reason().cloned(),
             ..Default::default()
         };
-        let Answer::Committed(Committed { result, rows, modules, found, .. }) = answer else {
+        let Answer::Committed(Committed { result, rows, age, modules, found, .. }) = answer else {
             return head;
         };
         let found = found.map(|found| Box::new(api::Answer::from(*found)));
-        api::Answer { result, rows, modules, found, ..head }
+        let age_ms = age.map(|age| age.as_millis() as u32);
+        api::Answer { result, rows, age_ms, modules, found, ..head }
     }
 }
 

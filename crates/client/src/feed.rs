@@ -90,6 +90,10 @@ impl Feed {
                 Ok(page) => {
                     self.turn -= 1;
                     self.client.nodes.mark.hear(page.history.clone(), &checked);
+                    self.client
+                        .nodes
+                        .mark
+                        .see(page.transactions.iter().filter_map(|it| it.position));
                     self.request.cursor.clone_from(&page.cursor);
                     self.has_read = true;
                     return Ok(page);

@@ -1,8 +1,11 @@
 //! The greatest [history mark](lockstep_model::history) among the answers of a client and its forks.
 
-use std::sync::Mutex;
+use std::sync::{
+    Mutex,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
-use lockstep_api::HISTORY_HEADER;
+use lockstep_api::{HISTORY_HEADER, Position};
 
 /// A mark begins with its epoch. The rest names its branch.
 const EPOCH_DIGITS: usize = 16;
@@ -12,11 +15,31 @@ pub(crate) fn branch_of(mark: &str) -> Option<&str> {
     mark.get(EPOCH_DIGITS..)
 }
 
-pub(crate) struct Mark(pub Mutex<String>);
+pub(crate) struct Mark {
+    text: Mutex<String>,
+    /// The greatest epoch among the positions that the caller has been given. The text may be ahead of it.
+    seen: AtomicU64,
+}
 
 impl Mark {
+    pub fn new(text: String) -> Mark {
+        Mark { text: text.into(), seen: AtomicU64::new(0) }
+    }
+
+    pub fn seen(&self) -> u64 {
+        self.seen.load(Relaxed)
+    }
+
+    /// Call it before the caller can learn of these positions.
+    pub fn see(&self, positions: impl Iterator<Item = Position>) {
+        positions
+            .map(|it| it.epoch)
+            .max()
+            .inspect(|&epoch| _ = self.seen.fetch_max(epoch, Relaxed));
+    }
+
     pub fn get(&self) -> String {
-        self.0.lock().unwrap().clone()
+        self.text.lock().unwrap().clone()
     }
 
     /// Puts the mark on a call, and gives it.
@@ -31,7 +54,7 @@ impl Mark {
     /// Takes in the mark of a sequencer that has `checked` one of this client's. Returns false, and takes
     /// nothing, if that sequencer's history may lack what the client has seen since.
     pub fn hear(&self, heard: String, checked: &str) -> bool {
-        let mut kept = self.0.lock().unwrap();
+        let mut kept = self.text.lock().unwrap();
         let continues =
             heard.is_empty() || *kept == checked || branch_of(&kept) == branch_of(&heard);
         if continues && heard > *kept {
@@ -45,7 +68,7 @@ impl Mark {
 fn a_late_call_does_not_replace_a_mark_that_its_sequencer_has_not_checked() {
     let [first, lost, other] =
         [(1, 'a'), (2, 'a'), (3, 'b')].map(|(epoch, branch)| format!("{epoch:016x}{branch}"));
-    let mark = Mark(first.clone().into());
+    let mark = Mark::new(first.clone());
     assert!(mark.hear(lost.clone(), &first) && !mark.hear(other.clone(), &first));
     assert_eq!(mark.get(), lost);
     assert!(mark.hear(other.clone(), &lost));

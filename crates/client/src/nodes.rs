@@ -98,7 +98,7 @@ impl Nodes {
         let topology = placement.topology();
         Ok(Nodes {
             latest: RwLock::new((cluster.clone().into(), placement)),
-            mark: Mark(cluster.history.clone().into()),
+            mark: Mark::new(cluster.history.clone()),
             config_version: 0.into(),
             cluster,
             identity: identity.into(),
@@ -134,6 +134,11 @@ impl Nodes {
             .filter(|it| is_sequencer(&it.node))
             .nth(place)
             .map(|it| (it.node.name.clone(), it.endpoint.clone()))
+    }
+
+    pub fn endpoint_of(&self, name: &str) -> Option<Endpoint> {
+        let places = self.places.read().unwrap();
+        places.iter().find(|it| it.node.name == name).map(|it| it.endpoint.clone())
     }
 
     pub fn sequencer_names(&self) -> Vec<String> {

@@ -48,7 +48,10 @@ pub struct Request {
     tag: Id,
     /// The rank of the list that holds that key. See [`Request::touch`].
     tag_rank: u8,
+    has_many_tags: bool,
     writes: bool,
+    /// Of a read. It is not in the body until the read is [bound](Request::bind).
+    pub(crate) max_age_ms: Option<u32>,
     /// The fingerprint of its procedure, if it is a call that may be throttled.
     procedure: Option<u64>,
     /// Why it must not be sent, if it would not do what its caller asked for.
@@ -230,6 +233,21 @@ impl Request {
         Some(placement.partition_of_slot(Slot::of_tag(tag)))
     }
 
+    /// Puts the bounds of a read in its body. Gives its partition, if one replica has all its keys.
+    pub(crate) fn bind(&mut self, min_epoch: u64, placement: &Placement) -> Option<PartitionId> {
+        encoding::uint32::encode(4, &self.max_age_ms?, &mut self.body);
+        encoding::uint64::encode(5, &min_epoch, &mut self.body);
+        let home =
+            self.home(placement).filter(|_| self.size_bytes() <= api::MAX_MESSAGE_BYTES / 2)?;
+        let is_all_at_home = || {
+            let api::Read { keys, prefixes, ranges, .. } =
+                api::Read::decode(&self.body[..]).ok()?;
+            let mut all = keys.iter().chain(&prefixes).chain(ranges.iter().map(|it| &it.prefix));
+            Some(all.all(|key| placement.partition_of(key) == home))
+        };
+        (!self.has_many_tags || is_all_at_home()?).then_some(home)
+    }
+
     pub(crate) fn size_bytes(&self) -> usize {
         self.body.len() + self.id.len()
     }
@@ -304,22 +322,34 @@ impl Read {
     }
 
     pub fn key(mut self, key: impl AsRef<[u8]>) -> Read {
-        self.0.touch(key.as_ref(), false, 0);
+        self.touch(key.as_ref(), 0);
         append(&mut self.0.body, 1, key.as_ref());
         self
     }
 
     /// The prefix must contain a whole `{tag}`.
     pub fn prefix(mut self, prefix: impl AsRef<[u8]>) -> Read {
-        self.0.touch(prefix.as_ref(), false, 1);
+        self.touch(prefix.as_ref(), 1);
         append(&mut self.0.body, 2, prefix.as_ref());
         self
     }
 
     pub fn range(mut self, Range(range): Range) -> Read {
-        self.0.touch(&range.prefix, false, 2);
+        self.touch(&range.prefix, 2);
         encoding::message::encode(3, &range, &mut self.0.body);
         self
+    }
+
+    /// Lets the rows be this old, so that one replica can answer at once. They are still all of one epoch, and never
+    /// older than what this client has seen or written.
+    pub fn max_age(mut self, max_age: Duration) -> Read {
+        self.0.max_age_ms = Some(max_age.as_millis().try_into().unwrap_or(u32::MAX));
+        self
+    }
+
+    fn touch(&mut self, key: &[u8], rank: u8) {
+        self.0.has_many_tags |= !self.0.tag.is_empty() && self.0.tag[..] != *tag_of(key);
+        self.0.touch(key, false, rank);
     }
 }
 
@@ -557,7 +587,7 @@ mod tests {
         let read = Operation::Read(api::Read {
             keys: list("k"),
             prefixes: list("{p}"),
-            ranges: Vec::new(),
+            ..Default::default()
         });
         let update = Operation::Update(api::Update {
             checks: vec![api::Check { key: "k".into(), condition: Some(Condition::AtLeast(3)) }],

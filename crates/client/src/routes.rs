@@ -18,7 +18,7 @@ use tokio::{sync::mpsc, time::Instant};
 use crate::{Request, link::Frame, relief::Relief};
 
 /// A frame is sent at the end of the multiplexer's turn, or once it is this large.
-const FRAME_BYTES: usize = 64 << 10;
+pub(crate) const FRAME_BYTES: usize = 64 << 10;
 /// A route whose stream is this far behind takes nothing more.
 const BACKLOG_BYTES: usize = 4 << 20;
 

@@ -12,6 +12,7 @@
 //! - `schedule`: the lock queues that decide when each task runs.
 //! - `exchange`: loans, by which a transaction uses the rows of several partitions.
 //! - `state` and `checkpoint`: the rows in memory, and how they become durable.
+//! - `reads`: reads that are in no log, and take no locks.
 //! - `repair`: what happens to a replica that is wrong or too far behind.
 //! - `changes`: the record of what transactions did. `query` has what readers may ask of it.
 //! - `moves`: how slots pass to another partition.
@@ -34,6 +35,7 @@ mod moves;
 #[cfg(test)]
 mod no_procedures;
 pub mod query;
+mod reads;
 mod recon;
 mod repair;
 mod replica;
@@ -46,8 +48,9 @@ mod subscription;
 pub use bulk::{Beginning, BuildError, Built, SlotRows, StoreBuilder, read_slot, row_order};
 pub use checkpoint::stored_watermark;
 pub use job::{Done, Job, Urgency};
-use lockstep_model::{Counters, Epoch, NodeId, message::Message, prefetch};
+use lockstep_model::{Counters, Epoch, NodeId, message::Message, prefetch, read};
 pub use memo::Memo;
+pub use reads::ReadId;
 pub use repair::scrub_stored;
 pub use replica::Replica;
 pub use schedule::{Hashes, NoHash};
@@ -64,6 +67,7 @@ pub struct Effects {
     pub messages: Vec<(NodeId, Message)>,
     pub jobs: Vec<Job>,
     pub answers: Vec<(query::QueryId, query::Answer)>,
+    pub reads: Vec<(ReadId, Result<read::Found, read::Decline>)>,
 }
 
 #[derive(Clone, Debug, Default)]

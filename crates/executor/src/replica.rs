@@ -19,7 +19,8 @@ use std::{ops::Range, time::Duration};
 
 use lockstep_model::{
     Blob, Config, Counters, Epoch, Event, NodeId, Runtime, Settings, Time, Topology, Zone,
-    message::{Message, Relayed, Sibling, Up, Watermark},
+    message::{Down, Message, Relayed, Sibling, Up, Watermark},
+    read::BoundedRead,
     store::Fault,
     tuning::Tuning,
 };
@@ -30,6 +31,7 @@ use crate::{
     job::{Done, Job, Product, Work},
     moves::SeedSearch,
     query::{Asker, Query, QueryId, Unanswered},
+    reads::{ReadId, Reads},
     repair::{ANY_CHECKPOINT, DonorSearch, Mending, Offer, Siblings, StateTransfer},
     running::Running,
     schedule::{Hashes, NoHash},
@@ -49,6 +51,7 @@ pub struct Replica {
     seed_search: SeedSearch,
     /// The damaged siblings for which a job reads rows.
     borrowers: Vec<NodeId>,
+    reads: Reads,
     reported: Option<(Watermark, Time)>,
     /// When to tell the siblings this replica's share for records again.
     next_record_share: Time,
@@ -111,6 +114,7 @@ impl Replica {
             offer: None,
             seed_search: SeedSearch::default(),
             borrowers: Vec::new(),
+            reads: Reads::default(),
             reported: None,
             next_record_share: now,
             next_recheck: now,
@@ -187,6 +191,12 @@ impl Replica {
             (_, Message::Relay { ref body, .. }) if let Relayed::Seed(part, data) = &**body => {
                 self.seed_search.receive(*part, data.clone())
             }
+            (_, Message::Relay { from, ref body, .. })
+                if let Relayed::Reads { boot, reads } = &**body =>
+            {
+                self.reads.hear_reads((from, *boot), reads.clone(), context)
+            }
+            (_, Message::Down(Down::Floor(ticket, floor))) => self.reads.hear_floor(ticket, floor),
             (Phase::Running(_), Message::Relay { body, .. }) if *body == Relayed::Suspect => {
                 self.recheck()
             }
@@ -205,6 +215,18 @@ impl Replica {
             Phase::Running(running) => running.query(id, asker, query, &mut self.context),
             _ => self.context.answer(id, Err(Unanswered::NotServing)),
         }
+    }
+
+    /// The answer is among the effects of a later poll. `now` and the [wall clock](Replica::set_wall_clock) must have been
+    /// read after the read came.
+    pub fn read(&mut self, now: Time, id: ReadId, read: BoundedRead) {
+        self.context.now = now;
+        self.reads.take(id, read, &mut self.context);
+    }
+
+    /// In milliseconds. It may be wrong by any amount: only its progress counts, and only towards the age of reads.
+    pub fn set_wall_clock(&mut self, wall_ms: u64) {
+        self.reads.wall_ms = wall_ms;
     }
 
     pub fn finished(&mut self, now: Time, Done(product): Done) {
@@ -274,7 +296,8 @@ impl Replica {
         let context = &mut self.context;
         match &mut self.phase {
             Phase::Running(running) => {
-                running.poll(self.offer.is_some() || self.seed_search.is_whole(), context)?;
+                let winding_down = self.offer.is_some() || self.seed_search.is_whole();
+                running.poll(winding_down, &mut self.reads, context)?;
             }
             Phase::Transferring(transfer) if transfer.is_finished() => {
                 context.counters.count(Event::TransferFinished);
@@ -294,12 +317,16 @@ impl Replica {
             }
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => {}
         }
+        if !matches!(self.phase, Phase::Running(_)) {
+            self.reads.poll(None, &mut self.context);
+        }
         self.report_checkpoint();
         self.report_progress();
         self.report_record_share();
         effects.messages.append(&mut self.context.effects.messages);
         effects.jobs.append(&mut self.context.effects.jobs);
         effects.answers.append(&mut self.context.effects.answers);
+        effects.reads.append(&mut self.context.effects.reads);
         Ok(self.context.wake)
     }
 
@@ -348,6 +375,13 @@ impl Replica {
     pub fn config(&self) -> Option<(Epoch, &std::sync::Arc<Config>)> {
         let Phase::Running(running) = &self.phase else { return None };
         Some((running.scheduler.admitted().epoch, running.scheduler.config()))
+    }
+
+    /// The last epoch admitted, its branch and its configuration, once they are known to be of the cluster's history.
+    pub fn history(&self) -> Option<(Epoch, lockstep_model::log::Branch, &Config)> {
+        let Phase::Running(running) = &self.phase else { return None };
+        let (epoch, config) = self.config().filter(|_| running.is_checked())?;
+        Some((epoch, running.branch_for_readers(), config))
     }
 
     /// By slot: about how many rows have been written since the checkpoint was restored.

@@ -454,6 +454,9 @@ impl Cluster {
                 | Relayed::Preview { .. }
                 | Relayed::ProxyLoans { .. } => unreachable!("there is no drop"),
                 Relayed::Timers(..) => unreachable!("no timer is set"),
+                Relayed::Reads { .. } | Relayed::Rows { .. } => {
+                    unreachable!("all reads are logged")
+                }
                 Relayed::Suspect | Relayed::WantSeed(_) | Relayed::Seed(..) => {
                     unreachable!("only sequencers send that")
                 }

@@ -59,6 +59,8 @@ pub struct Memory {
     pub inbox_bytes: usize,
     /// The rows that a replica is reading from disk.
     pub load_bytes: usize,
+    /// The values that recent writes have replaced, which a replica keeps for reads of earlier epochs.
+    pub undo_bytes: usize,
     /// The keys that a donor has written since the checkpoint that a sibling is fetching. As many
     /// again may be on their way to that sibling.
     pub changed_key_bytes: usize,
@@ -74,7 +76,7 @@ pub struct Memory {
     /// The indexes and filters that a replica's store keeps in memory. By default it holds
     /// those of 10 GB of small rows.
     pub store_bytes: usize,
-    /// All that callers make a replica's API hold. Replicas only answer questions about themselves.
+    /// All that callers make a replica's API hold.
     pub replica_api_bytes: usize,
 
     /// The size at which a sequencer's lane takes no more requests. The slices of the partitions
@@ -112,6 +114,7 @@ impl Memory {
             task_bytes: 2 * part,
             inbox_bytes: part,
             load_bytes: part,
+            undo_bytes: part / 2,
             changed_key_bytes: part,
             archive_bytes: part,
             archive_disk_bytes: 256 * part,

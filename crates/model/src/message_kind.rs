@@ -72,7 +72,8 @@ impl Message {
                 Order::StatusBroadcast(_) | Order::Clock(_) | Order::Reclaims(_) | Order::Subscribe,
             )
             | Message::Down(Down::Watermarks(_) | Down::Mirror | Down::RoundTrip(_))
-            | Message::Down(Down::WallTime(..))
+            | Message::Down(Down::WallTime(..) | Down::Floor(..))
+            | Message::Up(Up::WantFloor(_))
             | Message::Order(Order::Checkpoint { .. })
             | Message::Down(Down::WantCheckpoint(_))
             | Message::Up(Up::Checkpoint { .. } | Up::Reclaims(_))

@@ -1,6 +1,11 @@
 //! The event loop of a replica.
 
-use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::ControlFlow,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use lockstep_api::{SlotMeasures, node_evidence::Role};
 use lockstep_executor::{
@@ -27,7 +32,7 @@ use crate::{
     registrar::RegistrarDriver,
     retired_logs::RefillDriver,
 };
-use lockstep_frontend::{Command, HashQuery, Refill, Report, Vitals};
+use lockstep_frontend::{Command, HashQuery, Readers, Refill, Report, Vitals};
 
 /// Twice the usual time between checkpoints. A replica whose disk has stalled serves on from memory, so nothing else shows it.
 const DISK_STALLED_AFTER: Duration = Duration::from_secs(20);
@@ -87,14 +92,21 @@ fn run_core(
     damage: &mut Damage,
     last_fault: Option<Fault>,
 ) -> Result<(), NodeError> {
-    let Node { name, cluster, folder, reactor, transport, commands, shape, retired_logs, .. } =
-        node;
-    let genesis = transport
-        .charter()
-        .expect("the node has joined")
-        .genesis
-        .clone()
-        .in_era(cluster.era.as_ref());
+    let Node {
+        name,
+        cluster,
+        folder,
+        reactor,
+        transport,
+        commands,
+        history,
+        shape,
+        retired_logs,
+        ..
+    } = node;
+    let charter = transport.charter().expect("the node has joined");
+    let genesis = charter.genesis.clone().in_era(cluster.era.as_ref());
+    let mut history = history.publisher(charter.founding().into(), genesis.clone());
     let (topology, settings) = (cluster.topology(), cluster.settings_of(*name).founded_on(genesis));
     let hash_key = settings.hash_key;
     let is_damaged = matches!(last_fault, Some(Fault::Corrupt(_)));
@@ -129,6 +141,7 @@ fn run_core(
     let mut vitals = Vitals::new(folder.data_dir(), reactor);
     let mut doubted = Doubted::find(folder)?;
     let (mut queries, mut askers) = (0, BTreeMap::new());
+    let mut readers = Readers::default();
     let mut drain = Drain::of_replica();
     // Gives the next deadline, or `None` if the replica stops.
     let mut turn = |reactor: &Reactor, now| -> Result<Option<Time>, NodeError> {
@@ -149,9 +162,12 @@ fn run_core(
         damage.finds += restored_files;
         damage.has_lost_file |= restored_files > 0;
         memo_file.keep(core.memo(), now);
-        for command in commands.take_turn() {
+        // A read's age counts from a time after its arrival, even if this thread has been paused meanwhile.
+        let (commands, now) = (commands.take_turn(), reactor.now());
+        core.set_wall_clock(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        for command in commands {
             match command {
-                Command::Submit(_) => unreachable!("only sequencers are given transactions"),
+                Command::Submit(batch) => readers.submit(now, batch, &mut core),
                 Command::Report(reply) => {
                     let mut status @ Status { time, .. } = core.status(now);
                     // Whoever hears this may stop the replica.
@@ -225,6 +241,10 @@ fn run_core(
         core.config().into_iter().for_each(|(_, config)| shape.publish(config));
         refill.poll(now, || core.status(now), &mut effects.messages);
         transport.send(now, effects.messages.drain(..));
+        if let Some((epoch, branch, config)) = core.history() {
+            history.publish_epoch(epoch, &[branch], Some(config));
+        }
+        readers.answer(effects.reads.drain(..));
         for (id, answer) in effects.answers.drain(..) {
             if let Some(reply) = askers.remove(&id) {
                 reply.send(answer);

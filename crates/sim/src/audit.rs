@@ -6,10 +6,11 @@
 use std::collections::BTreeSet;
 
 use lockstep_model::{
-    AbortCode, Allowance, Digest, ExecResult, HashMap, LogTime, NodeId, Position, Tenant,
+    AbortCode, Allowance, Digest, ExecResult, HashMap, LogTime, NodeId, Output, Position, Tenant,
     catalog::Revision,
     codec,
     discovery::Discovery,
+    read::{self, Found},
     timer::{handled_procedure, is_reserved, tenant_named_in},
     txn::{Access, Op, ReadWriteSet, Txn},
 };
@@ -183,6 +184,15 @@ impl Audit {
         copies.runs.push(run);
     }
 
+    /// For a read that was in no log, and has been checked. Stories get it in the form of a logged one.
+    pub fn has_read(&mut self, submission_id: SubmissionId, found: &Found) {
+        let rows = read::rows(&found.rows).map(|(key, value)| (key.into(), value.into()));
+        let answer = Answer::Decided(found.position, Ok(Output::Rows(rows.collect())));
+        let earlier = self.submissions[submission_id.0 as usize].answer.replace(answer);
+        assert_eq!(earlier, None, "{submission_id:?} was answered twice");
+        self.told = self.told.max(Some(found.position));
+    }
+
     pub fn answered(&mut self, submission_id: SubmissionId, answer: Answer) {
         let earlier = self.submissions[submission_id.0 as usize].answer.replace(answer.clone());
         assert_eq!(earlier, None, "{submission_id:?} was answered twice");
@@ -238,6 +248,7 @@ impl Audit {
             }
             Answer::Forgotten => assert!(runs.any(|run| run.is_late), "{}", unfounded()),
             Answer::Unknown => {}
+            Answer::Read(_) => unreachable!("see `Audit::has_read`"),
         }
     }
 

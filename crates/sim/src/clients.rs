@@ -10,6 +10,7 @@ use std::{
 use enum_map::EnumMap;
 use lockstep_model::{
     Blob, Digest, LogTime, NodeId, Tenant, codec,
+    read::Recency,
     txn::{Draft, Txn},
 };
 use lockstep_sequencer::{Answer, Caller, Submission, SubmissionId, Wait};
@@ -136,27 +137,33 @@ impl World {
         wait: Wait,
         timeout_us: Micros,
     ) -> SubmissionId {
-        self.submit_marked(tenant, via, txn, (wait, timeout_us), |submission| submission)
+        self.submit_marked(tenant, via, txn, (wait, timeout_us, None), |submission| submission)
     }
 
     /// Reads the table of tokens, as each sequencer of a secure cluster does every two seconds.
     pub fn refresh_tokens(&mut self, via: NodeId) -> SubmissionId {
-        let (read, terms) = (Txn::read_tokens(0), (Wait::Outcome, 2 * SECOND));
+        let (read, terms) = (Txn::read_tokens(0), (Wait::Outcome, 2 * SECOND, None));
         self.submit_marked(Tenant::ROOT, via, &read, terms, Submission::routine)
     }
 
     /// For a transaction that is never submitted again.
     pub fn submit_once(&mut self, via: NodeId, txn: &Txn, timeout_us: Micros) -> SubmissionId {
         let tenant = self.any_tenant();
-        self.submit_marked(tenant, via, txn, (Wait::Outcome, timeout_us), Submission::without_twin)
+        self.submit_marked(
+            tenant,
+            via,
+            txn,
+            (Wait::Outcome, timeout_us, None),
+            Submission::without_twin,
+        )
     }
 
-    fn submit_marked(
+    pub(crate) fn submit_marked(
         &mut self,
         tenant: Tenant,
         via: NodeId,
         txn: &Txn,
-        (wait, timeout_us): (Wait, Micros),
+        (wait, timeout_us, recency): (Wait, Micros, Option<Recency>),
         mark: fn(Submission) -> Submission,
     ) -> SubmissionId {
         let request = txn.read_write_set.request;
@@ -177,7 +184,8 @@ impl World {
         let submission =
             Submission::new(txn, &self.placement, wait, timeout, caller).sent_after(date);
         let is_random = request.is_some_and(|it| self.clients.random_ids.contains(&it.id));
-        let submission = mark(submission);
+        recency.inspect(|&recency| self.note_read(submission_id, txn, recency));
+        let submission = mark(submission).as_read(recency);
         let submission = match request {
             Some(it) if self.clients.anonymous_ids.contains(&it.id) => submission.anonymous(),
             _ if is_random => submission.with_random_id(),
@@ -274,7 +282,7 @@ impl World {
         (!up.is_empty()).then(|| self.dice.pick(&up))
     }
 
-    fn any_tenant(&mut self) -> Tenant {
+    pub(crate) fn any_tenant(&mut self) -> Tenant {
         match self.scenario.tenants {
             0 => Tenant::ANYONE,
             count => Tenant(self.dice.between(1, count.into()) as u32),
@@ -305,14 +313,20 @@ impl World {
         debug!("answers {submission_id:?}: {answer:?}");
         self.digest.update(&codec::encode(&(self.now, submission_id.0, format!("{answer:?}"))));
         self.tally.saw(Seen::AnswerChecked);
-        self.audit.answered(submission_id, answer.clone());
+        if let Answer::Read(found) = &answer {
+            self.sequencer_has_read(submission_id, found);
+            self.audit.has_read(submission_id, found);
+        } else {
+            self.audit.answered(submission_id, answer.clone());
+        }
+        self.readers.seen = self.readers.seen.max(answer.position().unwrap_or_default().epoch);
 
         let Some(mut attempt) = self.clients.waiting.remove(&submission_id) else { return };
         attempt.number += 1;
         let remembered_us = self.scenario.settings.record_life().as_micros() as Micros;
         let dice = self.streams.numbered(Stream::Retries, 0);
         let (chance, delay_us) = match answer {
-            Answer::Decided(..) => (10, dice.between(0, remembered_us * 2)),
+            Answer::Decided(..) | Answer::Read(_) => (10, dice.between(0, remembered_us * 2)),
             Answer::Saved(_) => (50, dice.spread(10, SECOND)),
             Answer::Refused(_) | Answer::Unknown | Answer::Forgotten => {
                 (60, dice.spread(MS, 2 * SECOND))

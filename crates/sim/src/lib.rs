@@ -32,6 +32,7 @@ mod network;
 mod operator;
 mod oracle;
 mod procedures;
+mod reads;
 mod registrar;
 mod replaced;
 mod scenario;

@@ -37,6 +37,7 @@ pub struct Oracle {
     settings: Settings,
     revoked: lockstep_model::revoked::Revoked,
     rows: BTreeMap<Blob, Blob>,
+    pub replaced: crate::reads::Replaced,
     pub ids: IdRules,
     /// By partition: the most memory that the records can take which were made there or copied there so far.
     record_bytes: Vec<RecordBytes>,
@@ -95,6 +96,7 @@ impl Oracle {
             ids: IdRules::new(settings.clone()),
             settings,
             rows,
+            replaced: Default::default(),
             record_bytes: vec![RecordBytes::new(); topology.partitions.into()],
             late_asks: HashMap::default(),
             catalog,
@@ -321,6 +323,7 @@ impl Oracle {
         let mut took_effect = false;
         for (key, value) in workspace.take_changes_to(&self.rows) {
             took_effect = true;
+            self.replaced.note(epoch.epoch, &key, self.rows.get(&key));
             if let Some(past) = &mut self.past {
                 past.undo.push((epoch.epoch, (key.clone(), self.rows.get(&key).cloned())));
             }

@@ -34,6 +34,8 @@ pub enum Stream {
     Starts,
     Turns,
     Disk,
+    /// Reads of bounded age.
+    Reads,
 }
 
 pub struct Streams {

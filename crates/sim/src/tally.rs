@@ -47,6 +47,8 @@ pub enum Seen {
     ClocksDisagreed,
 
     AnswerChecked,
+    BoundedReadChecked,
+    StrictReadChecked,
     ExecResultChecked,
     HashChecked,
     EntryChecked,

@@ -69,6 +69,7 @@ pub struct World {
     pub(crate) log_history: LogHistory,
     pub(crate) oracle: Oracle,
     pub(crate) audit: Audit,
+    pub(crate) readers: crate::reads::Readers,
     pub(crate) backups: Backups,
     pub(crate) movers: crate::moves::Movers,
     pub(crate) stage_log: crate::stages::StageLog,
@@ -127,6 +128,7 @@ pub(crate) enum Event {
     Strike(crate::Incident, NodeId),
     Inspect,
     NewRequest,
+    Read,
     Attempt(Box<Attempt>),
 }
 
@@ -139,6 +141,7 @@ impl Event {
             Event::Reconfigure => Some(Stream::Reconfigurations),
             Event::Reshape | Event::Resize => Some(Stream::Moves),
             Event::NewRequest => Some(Stream::Requests),
+            Event::Read => Some(Stream::Reads),
             Event::Inspect => Some(Stream::Inspections),
             _ => None,
         }
@@ -203,6 +206,7 @@ impl World {
             log_history: LogHistory::new(founded, &scenario.settings.genesis),
             oracle: Oracle::new(&scenario),
             audit: Audit::default(),
+            readers: Default::default(),
             backups: Backups::new(&scenario),
             movers: crate::moves::Movers::new(scenario.seed),
             stage_log: Default::default(),
@@ -251,6 +255,9 @@ impl World {
         if world.dice.percent(70) {
             let zone = world.dice.pick(&Zone::ALL);
             world.step_wall_clocks(zone);
+        }
+        if !world.scenario.seed.is_multiple_of(4) {
+            world.after(0, Event::Read);
         }
         if resizes {
             world.resize_at_random();
@@ -362,6 +369,7 @@ impl World {
             Event::Strike(incident, node) => self.strike_if_allowed(incident, node),
             Event::Inspect => self.inspect(),
             Event::NewRequest => self.new_request(),
+            Event::Read => self.read_at_random(),
             Event::Attempt(attempt) => self.attempt(*attempt),
         }
     }

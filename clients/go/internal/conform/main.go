@@ -21,6 +21,7 @@ type request struct {
 	Op, ID, Key, Procedure, Name, File  string
 	SavedOnly                           bool `json:"saved_only"`
 	TimeoutMs                           int  `json:"timeout_ms"`
+	MaxAgeMs                            int  `json:"max_age_ms"`
 	Keys, Prefixes, Args, Reads, Writes []string
 	ReadPrefixes                        []string `json:"read_prefixes"`
 	WritePrefixes                       []string `json:"write_prefixes"`
@@ -109,7 +110,8 @@ func run(client *lockstep.Client, r request) object {
 func (r request) operation() lockstep.Operation {
 	switch r.Op {
 	case "read":
-		return lockstep.Read{Keys: r.Keys, Prefixes: r.Prefixes, Ranges: r.Ranges}
+		maxAge := time.Duration(r.MaxAgeMs) * time.Millisecond
+		return lockstep.Read{Keys: r.Keys, Prefixes: r.Prefixes, Ranges: r.Ranges, MaxAge: maxAge}
 	case "call":
 		return lockstep.Call{
 			Procedure: r.Procedure, Args: r.Args, Discover: r.Discover, Reads: r.Reads, Writes: r.Writes,
@@ -152,7 +154,7 @@ func committed(c *lockstep.Committed) object {
 		rows = append(rows, [2]string{row.Key, string(row.Value)})
 	}
 	at := []any{c.Position.Epoch, c.Position.Index}
-	return object{"status": "committed", "position": at, "result": string(c.Result), "rows": rows}
+	return object{"status": "committed", "position": at, "result": string(c.Result), "rows": rows, "age_ms": c.Age.Milliseconds()}
 }
 
 func unless(err error, answer object) object {

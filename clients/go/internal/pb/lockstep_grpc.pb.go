@@ -32,7 +32,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type LockstepClient interface {
-	// Runs one transaction. Any sequencer accepts any transaction.
+	// Runs one transaction. Any sequencer accepts any transaction, and a replica only reads of bounded age.
 	Execute(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Answer, error)
 	// Runs many transactions on one connection. Each request gets one answer, in any order.
 	Pipeline(ctx context.Context, opts ...grpc.CallOption) (Lockstep_PipelineClient, error)
@@ -123,7 +123,7 @@ func (c *lockstepClient) GetHash(ctx context.Context, in *HashRequest, opts ...g
 // All implementations must embed UnimplementedLockstepServer
 // for forward compatibility
 type LockstepServer interface {
-	// Runs one transaction. Any sequencer accepts any transaction.
+	// Runs one transaction. Any sequencer accepts any transaction, and a replica only reads of bounded age.
 	Execute(context.Context, *Request) (*Answer, error)
 	// Runs many transactions on one connection. Each request gets one answer, in any order.
 	Pipeline(Lockstep_PipelineServer) error

@@ -22,6 +22,8 @@ class Committed:
     """What a call returned."""
     rows: dict[bytes, bytes]
     """What a read found, in key order."""
+    age: float = 0.0
+    """At most how many seconds old those were when a read with a `max_age` was sent."""
 
 
 @dataclass(frozen=True)
@@ -93,7 +95,7 @@ def position(at: pb.Position) -> Position:
 
 def committed(answer: pb.Answer) -> Committed:
     rows = {row.key: row.value for row in answer.rows}
-    return Committed(position(answer.position), answer.result, rows)
+    return Committed(position(answer.position), answer.result, rows, answer.age_ms / 1000)
 
 
 def module(info: pb.Module) -> Module:

@@ -124,13 +124,18 @@ def iterated(
 
 
 def connect_blocking(
-    endpoints: str, *, ca: str | Path | None = None, token: str | None = None
+    endpoints: str,
+    *,
+    ca: str | Path | None = None,
+    token: str | None = None,
+    zone: int | None = None,
 ) -> "BlockingClient":
     """Like `connect`, for a program that does not use asyncio."""
     _fork.check()
     worker = Worker()
     try:
-        return BlockingClient(worker, worker.run(lambda: connect(endpoints, ca=ca, token=token)))
+        client = worker.run(lambda: connect(endpoints, ca=ca, token=token, zone=zone))
+        return BlockingClient(worker, client)
     except BaseException:
         worker.stop(None)
         raise

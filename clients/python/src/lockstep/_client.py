@@ -25,6 +25,7 @@ from ._feed import Pages
 from ._ids import fresh_id, now
 from ._node import Access, describe
 from ._operation import Data, Operation, Read, Update, build, encode, whole
+from ._replicas import choose_zone
 from ._routes import Routes
 from .v1 import feed_pb2 as feed_pb
 from .v1 import lockstep_pb2 as pb
@@ -35,17 +36,22 @@ DELETED_AT_ONCE = 1000
 
 
 async def connect(
-    endpoints: str, *, ca: str | Path | None = None, token: str | None = None
+    endpoints: str,
+    *,
+    ca: str | Path | None = None,
+    token: str | None = None,
+    zone: int | None = None,
 ) -> "Client":
     """Finds the cluster from HOST:PORT of any of its nodes, or several joined by commas.
 
     `ca` is the path of a secure cluster's CA certificate, and turns TLS on. It defaults to
-    $LOCKSTEP_CA, and `token` to $LOCKSTEP_TOKEN.
+    $LOCKSTEP_CA, and `token` to $LOCKSTEP_TOKEN. Reads with a `max_age` go first to the replicas
+    in `zone`, from 0 to 2. It defaults to $LOCKSTEP_ZONE, or else to a random one.
     """
     _fork.check()
-    access, asked = Access(ca, token), now()
+    access, zone, asked = Access(ca, token), choose_zone(zone), now()
     cluster = await describe(endpoints, access)
-    routes = Routes(cluster, access, endpoints)
+    routes = Routes(cluster, access, endpoints, zone)
     routes.time.hear(cluster.log_time_ms, asked)
     return Client(routes)
 
@@ -113,9 +119,12 @@ class Client:
         """
         return fresh_id(encode(key), self._routes.time.get())
 
-    async def get(self, key: Data, *, timeout: float = TIMEOUT_S) -> bytes | None:
-        """Reads one key."""
-        return (await self.execute(Read([key]), timeout=timeout)).rows.get(encode(key))
+    async def get(
+        self, key: Data, *, max_age: float | None = None, timeout: float = TIMEOUT_S
+    ) -> bytes | None:
+        """Reads one key. `max_age` is as in a `Read`."""
+        read = Read([key], max_age=max_age)
+        return (await self.execute(read, timeout=timeout)).rows.get(encode(key))
 
     async def delete_prefix(self, prefix: Data, *, timeout: float = TIMEOUT_S) -> int:
         """Deletes every row under a prefix, and returns how many there were.

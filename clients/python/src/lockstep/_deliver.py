@@ -56,6 +56,10 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
     except TimeoutError:
         return verdict(pb.STATUS_REFUSED, "client_full", "too many requests are in flight")
     try:
+        if request.read.HasField("max_age_ms") and (
+            read := await routes.replicas.read(request, deadline, routes.quiet_after_s)
+        ):
+            return read
         avoided: list[int] = []
         answer = await pursue(routes, request, deadline, avoided)
         # No caller has seen an id that the client made, so a new one can take its place.

@@ -114,6 +114,8 @@ class Pages(AsyncIterator[FeedPage]):
                 raise
             return None
         self._routes.mark.hear(page.history, checked)
+        if page.transactions:
+            self._routes.mark.see(page.transactions[-1].position)
         self._took_s = monotonic() - asked
         return FeedPage([transaction(it) for it in page.transactions], page.cursor)
 

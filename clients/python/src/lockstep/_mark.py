@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from .v1 import lockstep_pb2 as pb
+
 # A mark begins with its epoch. The rest names its branch.
 EPOCH_DIGITS = 16
 
@@ -9,6 +11,11 @@ EPOCH_DIGITS = 16
 @dataclass
 class Mark:
     text: str
+    seen: int = 0
+    """The greatest epoch among the positions that the caller has been given."""
+
+    def see(self, position: pb.Position) -> None:
+        self.seen = max(self.seen, position.epoch)
 
     def hear(self, heard: str, checked: str) -> None:
         """Another branch may lack what the client has seen since the call presented `checked`."""

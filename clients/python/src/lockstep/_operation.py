@@ -56,6 +56,12 @@ class Read(OwnsItsLists):
     prefixes: DataList = ()
     """Each must contain a whole {tag}."""
     ranges: Sequence[Range] = ()
+    _: KW_ONLY
+    max_age: float | None = None
+    """Lets the rows be so many seconds old, so that one replica can answer at once.
+
+    They are never older than what this client has seen or written.
+    """
 
 
 @dataclass(frozen=True)
@@ -143,7 +149,12 @@ def build(operation: Operation, id: Data | None) -> pb.Request:
     """Leaves the id empty, and sets `id_is_random`, if the client is to make the id."""
     match operation:
         case Read(keys, prefixes, ranges):
-            read = pb.Read(keys=each(keys), prefixes=each(prefixes), ranges=each_range(ranges))
+            read = pb.Read(
+                keys=each(keys),
+                prefixes=each(prefixes),
+                ranges=each_range(ranges),
+                max_age_ms=milliseconds(operation.max_age),
+            )
             request = pb.Request(read=read)
             writes = False
         case Update(_message=update):
@@ -190,6 +201,16 @@ def whole(number: int) -> int:
     if isinstance(number, bool) or not hasattr(number, "__index__"):
         raise TypeError(f"give a whole number, not {type(number).__name__}")
     return number
+
+
+def milliseconds(seconds: float | None) -> int | None:
+    if seconds is None:
+        return None
+    if isinstance(seconds, bool) or not isinstance(seconds, int | float):
+        raise TypeError(f"give a number of seconds, not {type(seconds).__name__}")
+    if not seconds >= 0:
+        raise ValueError(f"give 0 seconds or more, not {seconds}")
+    return int(min(1000 * seconds, 2**32 - 1))
 
 
 def each(items: DataList, kind: type = Collection) -> list[bytes]:

@@ -20,8 +20,17 @@ def home_lane(
 def home_partition(request: pb.Request, partitions: int, owners: Sequence[int] = ()) -> int | None:
     """`owners` is the slot map, which is empty until the cluster has been resized."""
     tag = explicit_tag(request.id) or tag_of(first_key(request)) or request.id
-    if not (tag and partitions):
-        return None
+    return partition_of(tag, partitions, owners) if tag and partitions else None
+
+
+def only_partition(read: pb.Read, cluster: pb.Cluster) -> int | None:
+    """The partition that has all the keys of a read, if one does."""
+    keys = (*read.keys, *read.prefixes, *(it.prefix for it in read.ranges))
+    homes = {partition_of(tag_of(key), cluster.partitions, cluster.slot_owners) for key in keys}
+    return homes.pop() if len(homes) == 1 else None
+
+
+def partition_of(tag: bytes, partitions: int, owners: Sequence[int]) -> int:
     slot = xxh3_64_intdigest(tag) % SLOTS
     return owners[slot % len(owners)] if owners else slot % partitions
 

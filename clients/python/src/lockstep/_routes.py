@@ -27,6 +27,7 @@ from ._mark import Mark
 from ._node import Access, Node, addressee_of, describe, unavailable
 from ._outbox import Outbox
 from ._placement import first_key, home_lane, home_partition
+from ._replicas import Replicas
 from ._throttle import CallClass, Throttles
 from ._witnesses import Witnesses
 from .v1 import lockstep_pb2 as pb
@@ -70,7 +71,7 @@ class Route:
 
 
 class Routes:
-    def __init__(self, cluster: pb.Cluster, access: Access, endpoints: str) -> None:
+    def __init__(self, cluster: pb.Cluster, access: Access, endpoints: str, zone: int) -> None:
         self._cluster, self._has_met_own = cluster, False
         self.access, self._loop = access, asyncio.get_running_loop()
         self._partitions, self._lanes = cluster.partitions, cluster.lanes
@@ -83,6 +84,7 @@ class Routes:
         self._usual_wait_s = 0.0
         self._witnesses = Witnesses()
         self.mark = Mark(cluster.history)
+        self.replicas = Replicas(access, self.mark, zone, self._spawn)
         # Once the mark's history is known to be lost, the answer to every further request.
         self.history_changed: pb.Answer | None = None
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
@@ -108,6 +110,7 @@ class Routes:
         is_foreign = not cluster.identity and cluster.id != self._cluster.id
         if is_foreign or cluster.shape_version < self._shape_version:
             return
+        self.replicas.follow(cluster)
         self._replacements = sum(info.replacements for info in cluster.nodes)
         if cluster.shape_version > self._shape_version:
             self._partitions, self._owners = cluster.partitions, list(cluster.slot_owners)
@@ -245,6 +248,7 @@ class Routes:
 
     def _hear(self, route: Route, answer: pb.Answer, sent: Moment) -> None:
         route.silent_since, route.quiet = monotonic(), False
+        self.mark.see(answer.position)
         if answer.reason.code == "history_changed":
             self.history_changed = answer
         # Only a sequencer that has just had the request ordered is sure to know the present time.
@@ -267,4 +271,6 @@ class Routes:
         for watcher in self._watchers:
             watcher.cancel()
         closing = (route.node.close() for route in routes)
-        await asyncio.gather(*self._watchers, *closing, return_exceptions=True)
+        await asyncio.gather(
+            *self._watchers, *closing, self.replicas.close(), return_exceptions=True
+        )

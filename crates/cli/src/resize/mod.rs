@@ -200,7 +200,7 @@ fn may_pass(error: &Error) -> bool {
     match error {
         Error::Unreachable(_) => true,
         Error::NotCommitted(answer) => Exit::of(answer) == Exit::Unknown,
-        Error::Credentials(_) => false,
+        Error::Credentials(_) | Error::Zone(_) => false,
     }
 }
 

@@ -173,7 +173,7 @@ impl Running {
                 }
             }
             (Relayed::WantSeed(part), _) => self.give_seed((from, via), part, context),
-            (Relayed::Seed(..), _) => {}
+            (Relayed::Seed(..) | Relayed::Reads { .. } | Relayed::Rows { .. }, _) => {}
             (Relayed::ReconQuery(recon_query), _) => {
                 if self.subscription.is_current(self.admitted(), context.now)
                     && self.recon_queries.len() < context.tuning.executor.max_recon_queries

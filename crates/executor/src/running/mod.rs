@@ -64,6 +64,7 @@ use crate::{
     context::Context,
     job::Measurement,
     mirrors::Mirrors,
+    reads::Reads,
     recon,
     repair::{Archive, Audit, Donor, Inspection, Scrub},
     schedule::{Scheduler, Turn},
@@ -226,7 +227,12 @@ impl Running {
 
     /// With `winding_down`, starts no new job, so that a state transfer can have the store to
     /// itself.
-    pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
+    pub fn poll(
+        &mut self,
+        winding_down: bool,
+        reads: &mut Reads,
+        context: &mut Context,
+    ) -> Result<(), Fault> {
         self.heed_disk(context)?;
         self.tend_snapshots(context);
         if self.is_checked() {
@@ -239,6 +245,7 @@ impl Running {
             self.give_previews(context);
             self.take_proxy_loans(context);
         }
+        reads.poll(self.source_for_reads(context.now), context);
         self.ask_for_row_sets(context);
         self.ask_for_archived_slices(context);
         self.keep_archive(context);

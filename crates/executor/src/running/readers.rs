@@ -14,6 +14,7 @@ use crate::{
     context::Context,
     job::{Reader, Work},
     query::{Answer, Asker, ChangePage, Query, QueryId, Reply, Standing, Unanswered},
+    reads::Source,
 };
 
 /// Askers [share](Asker::has_place) these, and one that is alone gets three fifths.
@@ -106,6 +107,16 @@ impl Running {
         }
         let branches = config.branches_with(newest.as_slice(), genesis);
         Ok(Reply::Branches { branches, left: self.scheduler.left_branches.clone(), admitted })
+    }
+
+    #[inline]
+    pub(super) fn source_for_reads(&mut self, now: Time) -> Option<Source<'_>> {
+        self.may_give_data(now).then(|| Source {
+            dispatcher: self.subscription.dispatcher(),
+            received: self.received(),
+            is_current: self.subscription.is_current(self.admitted(), now),
+            scheduler: &mut self.scheduler,
+        })
     }
 
     /// A replica that is behind may, since its past is true.

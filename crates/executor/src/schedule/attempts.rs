@@ -108,6 +108,7 @@ impl Scheduler {
     /// The changes of the tasks that have just finished, given all but those of their rows.
     #[inline]
     fn both_changes(&mut self, epoch: Epoch, state: StateHash) -> Hashes {
+        self.past.note(epoch, &self.performer.state.cache.hashes.watch.seen);
         self.performer.moving.note(epoch, &mut self.performer.state);
         let state = state + self.performer.state.records.take_change();
         let rows = self.performer.state.cache.hashes.take_change();

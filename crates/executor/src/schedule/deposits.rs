@@ -66,6 +66,9 @@ pub struct Sum {
     /// That of its latest depositor, which pays for loading its row.
     #[serde(skip)]
     pub tenant: Tenant,
+    /// The epoch of its first depositor.
+    #[serde(skip)]
+    pub since: Epoch,
 }
 
 impl Sum {
@@ -154,8 +157,13 @@ impl Scheduler {
 
     /// Adds a sum to its key, or says what it needs.
     pub(super) fn apply_sum(&mut self, id: TaskId) -> Result<(), Need> {
-        let Sum { access: Access { key, .. }, amount, has_ration, .. } = self.sum(id).clone();
+        let Sum { access: Access { key, .. }, amount, has_ration, since, .. } =
+            self.sum(id).clone();
         let Some(amount) = amount else { return Ok(()) };
+        let epoch = self.tasks[id.0].task.epoch;
+        if since < epoch {
+            self.past.forget_before(epoch);
+        }
         let cache = &mut self.performer.state.cache;
         // A waiting sum keeps its row in the cache. If that is overfull, waiting would only add more.
         let is_overfull = cache.excess_bytes() > self.memory.load_bytes;
@@ -222,6 +230,7 @@ impl Scheduler {
             prefix_requests,
             has_ration: false,
             tenant: Tenant::ANYONE,
+            since: epoch,
         };
         self.hash_history.begin_sum(epoch);
         let task = Task {

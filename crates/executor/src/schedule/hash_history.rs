@@ -199,6 +199,11 @@ impl HashHistory {
         }
     }
 
+    /// Whether the last slice was in a quiet spell, so that rows may hold deposits of later epochs.
+    pub fn is_ahead(&self) -> bool {
+        self.sums.is_ahead
+    }
+
     #[inline]
     fn tally(&mut self, epoch: Epoch) -> &mut Tally {
         self.sums.tallies.get_mut(&epoch).expect("the epoch was admitted")

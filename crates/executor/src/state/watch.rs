@@ -1,10 +1,13 @@
-//! Collects what is written to the slots that are [moving](crate::moves) away. While none is, a write costs one test.
+//! Collects what is written to the slots that are [moving](crate::moves) away, or to all while old values are kept for reads.
+//! Otherwise a write costs two tests.
 
 use lockstep_model::{Blob, Slot, SlotSet};
 
 pub struct Watch<T> {
     /// By slot, or empty if none is watched.
     is_watched: Vec<bool>,
+    /// Whether all slots are covered besides. For that, several writes to one key in one epoch may count as one.
+    pub is_for_all: bool,
     /// Since the move's notes last took them.
     pub seen: Vec<T>,
 }
@@ -17,7 +20,8 @@ pub struct RowWrite {
 }
 
 impl<T> Watch<T> {
-    pub const NOTHING: Watch<T> = Watch { is_watched: Vec::new(), seen: Vec::new() };
+    pub const NOTHING: Watch<T> =
+        Watch { is_watched: Vec::new(), is_for_all: false, seen: Vec::new() };
 
     pub fn set(&mut self, slots: &SlotSet) {
         self.is_watched = vec![false; if slots.is_empty() { 0 } else { Slot::COUNT.into() }];
@@ -30,6 +34,6 @@ impl<T> Watch<T> {
 
     #[inline]
     pub fn covers(&self, slot: Slot) -> bool {
-        self.is_watched.get(usize::from(slot.0)) == Some(&true)
+        self.is_for_all || self.is_watched.get(usize::from(slot.0)) == Some(&true)
     }
 }

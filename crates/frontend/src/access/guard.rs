@@ -199,7 +199,10 @@ fn check_rights(frontend: &Frontend, grant: &Grant, call: &Parts) -> Result<(), 
         }
         _ => return Ok(()),
     };
-    if let Some(message) = frontend.redirection() {
+    // Only the body says whether a read is of bounded age.
+    if let Some(message) =
+        frontend.redirection().filter(|_| !matches!(operation, Operation::Read(_)))
+    {
         let http = StatusCode::MISDIRECTED_REQUEST;
         return Err(Denial { http, ..denial("not_a_sequencer", message) });
     }

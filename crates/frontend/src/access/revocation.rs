@@ -26,7 +26,7 @@ use crate::{Frontend, access::guard::Denial, feed::Replicas, relay::shape::retir
 const UNCONFIRMED: &str = "it has not yet compared its tokens with a sequencer's";
 const UNCHECKED: &str = "it has not yet compared its tokens with the catalog's, for which some \
                          partition must run";
-const OUT_OF_TOUCH: &str =
+pub const OUT_OF_TOUCH: &str =
     "it is out of touch with the epoch log, and may have missed a revocation";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -58,7 +58,7 @@ fn need(frontend: &Frontend, path: &str) -> Need {
         (standard, _) if standard.starts_with("grpc.") => Need::Nothing,
         // Each of their requests is checked, and so gets a refusal in place of an error.
         ("lockstep.v1.Lockstep", Some("Execute" | "Pipeline")) => Need::Nothing,
-        // The log judges these.
+        // The log judges these, and a read skips the log only with a lease.
         (
             "v1",
             Some("call" | "read" | "update" | "keys" | "modules" | "requests" | "procedures"),

@@ -1,11 +1,11 @@
 //! Writes a pipeline's message of answers straight into its gRPC frame.
 //!
-//! Nearly all answers are a commit with a short result, or a refusal that many share. The generated
+//! Nearly all answers are a commit with a short result or with encoded rows, or a refusal that many share. The generated
 //! encoder would build each of them, and measure it three times. The field numbers are those of
 //! `lockstep.proto`, and the test at the end holds the two together.
 
 use lockstep_api as api;
-use lockstep_model::Output;
+use lockstep_model::{Output, Position, read::Found};
 use lockstep_sequencer::Answer;
 use prost::{
     Message,
@@ -56,24 +56,43 @@ impl Answers {
     pub fn push_from_core(&mut self, sequence: u64, answer: Answer) {
         match &answer {
             Answer::Decided(at, Ok(Output::Value(result))) if result.len() <= SMALL_BYTES => {
-                let mut fields = std::mem::take(&mut self.fields);
-                let position = [(1u8, at.epoch.0), (2, at.index.into())];
-                let lengths = position
-                    .map(|(field, it)| encoding::uint64::encoded_len(field.into(), &it) as u64);
-                put_number(&mut fields, 2, WireType::Varint, api::Status::Committed as u64);
-                put_number(&mut fields, 3, WireType::LengthDelimited, lengths.iter().sum());
-                for (field, number) in position {
-                    put_number(&mut fields, field, WireType::Varint, number);
-                }
-                if !result.is_empty() {
-                    put_number(&mut fields, 5, WireType::LengthDelimited, result.len() as u64);
-                    fields.extend_from_slice(result);
-                }
-                self.push_encoded(sequence, &fields);
-                fields.clear();
-                self.fields = fields;
+                let length = (!result.is_empty()).then_some(result.len() as u64);
+                self.push_commit(sequence, *at, (5, WireType::LengthDelimited, length), result)
             }
+            Answer::Read(Found { position, age_ms, rows }) => self.push_commit(
+                sequence,
+                *position,
+                (12, WireType::Varint, age_ms.map(u64::from)),
+                rows,
+            ),
             _ => self.push(api::Answer { sequence, ..convert::answer(answer) }),
+        }
+    }
+
+    /// After the position comes a field with a number or a length, if there is one, and then `rest`.
+    #[inline]
+    fn push_commit(
+        &mut self,
+        sequence: u64,
+        at: Position,
+        (field, wire_type, number): (u8, WireType, Option<u64>),
+        rest: &[u8],
+    ) {
+        let fields = &mut self.fields;
+        fields.clear();
+        let position = [(1u8, at.epoch.0), (2, at.index.into())];
+        let lengths =
+            position.map(|(field, it)| encoding::uint64::encoded_len(field.into(), &it) as u64);
+        put_number(fields, 1, WireType::Varint, sequence);
+        put_number(fields, 2, WireType::Varint, api::Status::Committed as u64);
+        put_number(fields, 3, WireType::LengthDelimited, lengths.iter().sum());
+        position
+            .into_iter()
+            .for_each(|(field, it)| put_number(fields, field, WireType::Varint, it));
+        number.into_iter().for_each(|it| put_number(fields, field, wire_type, it));
+        self.begin_answer(self.fields.len() + rest.len());
+        for part in [&self.fields, rest, &self.news] {
+            self.frame.extend_from_slice(part);
         }
     }
 
@@ -129,7 +148,14 @@ proptest::proptest! {
         let mut expected = api::Answers { answers: Vec::new(), history: "mark".into() };
         for (sequence, epoch, index, result) in sent.into_iter().chain([(0, 0, 0, Some(Vec::new()))]) {
             let at = lockstep_model::Position { epoch: lockstep_model::Epoch(epoch), index };
-            let commit = |result: Vec<u8>| Answer::Decided(at, Ok(Output::Value(result.into())));
+            let commit = |result: Vec<u8>| {
+                if sequence % 2 == 0 {
+                    return Answer::Decided(at, Ok(Output::Value(result.into())));
+                }
+                let mut rows = Vec::new();
+                lockstep_model::read::push_row(&mut rows, &result.repeat(3), &result[result.len() / 2..]);
+                Answer::Read(Found { position: at, age_ms: index.checked_sub(1 << 31), rows: rows.into() })
+            };
             let answer = result.map_or(Answer::Unknown, commit);
             ours.push_from_core(sequence, answer.clone());
             let answer = convert::answer(answer);

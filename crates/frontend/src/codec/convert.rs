@@ -11,6 +11,7 @@ use lockstep_model::{
     codec,
     foreign_receipt::ForeignReceipt,
     range::KeyRange,
+    read::{self, Found},
     txn::{Access, Check, Condition, Invalid, Mutation, Op, Sealed, Txn},
 };
 use lockstep_sequencer::Answer;
@@ -105,6 +106,11 @@ pub fn seal(request: &api::Request) -> Result<Sealed, Invalid> {
             declare(&read.prefixes, |prefix| Access::read(prefix).as_prefix());
             if read.ranges.iter().any(|range| range.write) {
                 return Err(Invalid("a read cannot write: leave `write` out of its ranges".into()));
+            }
+            if read.max_age_ms.is_some() && !head.id.is_empty() {
+                return Err(Invalid(
+                    "a read with `max_age_ms` leaves no record: leave `id` out".into(),
+                ));
             }
             add_ranges(&mut accesses, &read.ranges)?;
             Op::Read
@@ -217,6 +223,12 @@ pub fn answer(answer: Answer) -> api::Answer {
     match answer {
         Answer::Saved(at) => ordered(api::Status::Saved, at),
         Answer::Decided(at, outcome) => decided(at, outcome),
+        Answer::Read(Found { position, age_ms, rows }) => {
+            let row =
+                |(key, value)| api::Row { key: rows.slice_ref(key), value: rows.slice_ref(value) };
+            let rows = read::rows(&rows).map(row).collect();
+            api::Answer { rows, age_ms, ..ordered(api::Status::Committed, position) }
+        }
         Answer::Refused(refusal) => {
             let mut answer = refused(refusal.code(), refusal.to_string(), refusal.retryable());
             if let Some(reason) = &mut answer.reason {

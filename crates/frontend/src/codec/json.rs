@@ -189,8 +189,10 @@ macro_rules! body {
 }
 
 body! {
-    Read { keys: List<Data>, prefixes: List<Data>, ranges: List<Object<Range>> }
+    Read { keys: List<Data>, prefixes: List<Data>, ranges: List<Object<Range>>, max_age_ms: Option<u32>, min_epoch: Option<u64> }
     => Operation::Read(api::Read {
+        max_age_ms,
+        min_epoch,
         keys: list(keys),
         prefixes: list(prefixes),
         ranges: ranges.0.into_iter().map(|Object(range)| range.into()).collect(),
@@ -351,6 +353,9 @@ pub fn answer(answer: &api::Answer) -> Value {
         if *retry_after_ms > 0 {
             object["reason"]["retry_after_ms"] = json!(retry_after_ms);
         }
+    }
+    if let Some(age_ms) = answer.age_ms {
+        object["age_ms"] = json!(age_ms);
     }
     if !answer.result.is_empty() {
         object["result"] = data(&answer.result);

@@ -123,7 +123,10 @@ pub fn start(
     let (identity, addressed) = wanted.map(|it| frontend.answer_to(&it, head.uri.path())).unzip();
     let admitted = addressed.transpose().and_then(|_| guard::admit(frontend, &head, encrypted));
     let verdict = admitted.and_then(|grant| match grant {
-        Some(grant) => admit(&connection, client.insert(connection.client(grant)), &mut head),
+        Some(grant) => {
+            let seen = crate::relay::history::seen_by(&head.headers);
+            admit(&connection, client.insert(connection.client(grant, seen)), &mut head)
+        }
         None => admit_without_token(&connection, &head),
     });
     let tenancy = client.as_ref().map_or(connection.tenancy(), |it| &it.tenancy).clone();

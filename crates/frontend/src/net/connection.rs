@@ -220,7 +220,7 @@ impl Connection {
     }
 
     /// A proxy may send several tokens' calls on one connection. Each call is charged to its own.
-    pub(crate) fn client(&self, grant: Arc<Grant>) -> Client {
+    pub(crate) fn client(&self, grant: Arc<Grant>, seen: lockstep_model::Epoch) -> Client {
         let tenancy = match self.home.get() {
             Some(home) if home.tenancy.tenant == Some(grant.tenant) => home.tenancy.clone(),
             _ => self.site.frontend.tenants.of(grant.tenant),
@@ -229,7 +229,8 @@ impl Connection {
         if !grants.iter().any(|known| Arc::ptr_eq(known, &grant)) {
             grants.push(grant.clone());
         }
-        Client { grant, account: tenancy.memory.clone(), tenancy, backlog: self.backlog.clone() }
+        let (account, backlog) = (tenancy.memory.clone(), self.backlog.clone());
+        Client { grant, account, tenancy, backlog, seen }
     }
 
     /// Makes a stranger this tenant's connection. Returns false if the tenant has no room for it.

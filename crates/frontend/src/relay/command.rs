@@ -43,7 +43,7 @@ pub struct KnownConfig {
 }
 
 pub enum Command {
-    /// Only of a sequencer.
+    /// A replica is given only reads of bounded age.
     Submit(Batch),
     Report(oneshot::Sender<Report>),
     /// Only of a replica.
@@ -81,7 +81,7 @@ impl Command {
     /// Whether the core would do nothing for it before its lane's next tick, as a rule.
     pub(crate) fn can_wait_for_tick(&self) -> bool {
         let Command::Submit(batch) = self else { return false };
-        !batch.submissions.iter().any(|(_, submission)| submission.discovers())
+        !batch.submissions.iter().any(|(_, it)| it.discovers() || it.is_bounded_read())
     }
 
     /// Whether it is a query for whose answer nobody waits any more.

@@ -40,7 +40,7 @@ const ORDERING_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct History {
-    /// `None` on a replica, and until the core runs.
+    /// `None` until the core runs.
     lineage: RwLock<Option<Lineage>>,
     /// Whether `lineage` lacks the older branches only until the configuration has arrived. It changes like `head`.
     is_partial: AtomicBool,
@@ -137,6 +137,12 @@ impl History {
         self.read(|lineage, _| lineage.is_dropped_by_format_17(mark, era_began)) == Some(true)
     }
 
+    /// Whether the history has the mark, or will once its newest branch has got that far.
+    fn leads_to(&self, mark: Mark) -> bool {
+        let fits = |lineage: &Lineage, head: Epoch| lineage.judge(mark, head.max(mark.epoch));
+        self.read(fits) == Some(Verdict::Fits)
+    }
+
     pub(crate) fn judge(&self, mark: Mark) -> Verdict {
         let judge = |lineage: &Lineage, head| match lineage.judge(mark, head) {
             Verdict::Forgotten if self.is_partial.load(Relaxed) => Verdict::Ahead,
@@ -148,16 +154,21 @@ impl History {
 
 impl HistoryPublisher<'_> {
     pub fn publish(&mut self, head: &EpochRecord, config: Option<&Config>) {
+        self.publish_epoch(head.epoch, &head.branches, config);
+    }
+
+    /// `recent` ends with the epoch's branch.
+    pub fn publish_epoch(&mut self, head: Epoch, recent: &[Branch], config: Option<&Config>) {
         // A store in every turn would take the cache line from the threads that read it.
-        if std::mem::replace(&mut self.head, head.epoch) == head.epoch {
+        if std::mem::replace(&mut self.head, head) == head {
             return;
         }
-        let source = (head.branches.last().copied(), config.map(|it| it.version));
+        let source = (recent.last().copied(), config.map(|it| it.version));
         if std::mem::replace(&mut self.source, source) == source {
-            self.history.head.store(head.epoch.0, Relaxed);
+            self.history.head.store(head.0, Relaxed);
             return;
         }
-        self.replace(&head.branches, config);
+        self.replace(recent, config);
     }
 
     fn replace(&self, recent: &[Branch], config: Option<&Config>) {
@@ -173,6 +184,11 @@ impl HistoryPublisher<'_> {
         self.history.is_partial.store(config.is_none(), Relaxed);
         self.history.head.store(self.head.0, Relaxed);
     }
+}
+
+/// The newest epoch that a caller says that it has seen.
+pub fn seen_by(headers: &HeaderMap) -> Epoch {
+    presented(headers).ok().flatten().map_or(Epoch(0), |mark| mark.epoch)
 }
 
 /// The mark that a call presents, if any.
@@ -206,12 +222,17 @@ impl Frontend {
         &self,
         headers: &HeaderMap,
     ) -> Result<Option<Branchings>, Denial> {
-        // A replica refuses the transaction itself, and names a sequencer.
-        let Some(mark) = presented(headers)?.filter(|_| self.is_sequencer()) else {
-            return Ok(None);
-        };
+        let Some(mark) = presented(headers)? else { return Ok(None) };
         let checked = self.history.branchings();
-        self.check_mark(mark).await.map(|_| Some(checked))
+        if self.is_sequencer() {
+            self.check_mark(mark).await?;
+        } else if !self.history.leads_to(mark) {
+            // Only a sequencer can tell whether the history has gone back.
+            return Err(Denial::waiting(
+                "this replica lacks the history that this client has seen",
+            ));
+        }
+        Ok(Some(checked))
     }
 
     /// Gives [`Verdict::Fits`] or [`Verdict::Forgotten`].

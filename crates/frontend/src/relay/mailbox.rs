@@ -94,6 +94,7 @@ fn answer_bytes(answer: &Answer) -> usize {
             _,
             Ok(Output::Value(value) | Output::IdempotencyRecord(Some((_, value)))),
         ) => value.len(),
+        Answer::Read(found) => found.rows.len(),
         Answer::Decided(_, Ok(Output::Rows(rows))) => {
             rows.iter().map(|row| size_of_val(row) + row.0.len() + row.1.len()).sum()
         }
@@ -188,7 +189,7 @@ impl Waiters {
             let (ticket, called, timeout_ms) =
                 batch.tickets[place].take().expect("a submission gets one answer");
             let wait = now - ticket.received;
-            if matches!(answer, Answer::Saved(at) | Answer::Decided(at, _) if at.epoch > marked) {
+            if answer.position().is_some_and(|at| at.epoch > marked) {
                 if wait < Duration::from_millis(timeout_ms.into()) {
                     batch.tickets[place] = Some((ticket, called, timeout_ms));
                     self.early.push((submission_id, answer));

@@ -8,4 +8,5 @@ pub mod log_clock;
 pub mod mailbox;
 pub mod queue;
 pub mod queue_floods;
+pub mod readers;
 pub mod shape;

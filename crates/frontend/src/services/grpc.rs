@@ -56,7 +56,7 @@ async fn call(
     request: Request,
 ) -> Response {
     let (frontend, client) = (&frontend, &client);
-    if matches!(&*method, "Pipeline" | "GetStatus")
+    if (method == "Pipeline" || (method == "GetStatus" && frontend.is_sequencer()))
         && let Err(denial) = frontend.check_history(request.headers()).await
     {
         return Status::from(denial).into_http();

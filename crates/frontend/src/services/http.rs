@@ -264,6 +264,14 @@ struct TimeoutOption {
     timeout_ms: u32,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ReadOptions {
+    timeout_ms: u32,
+    max_age_ms: Option<u32>,
+    min_epoch: Option<u64>,
+}
+
 impl From<TimeoutOption> for Options {
     fn from(TimeoutOption { timeout_ms }: TimeoutOption) -> Options {
         Options { timeout_ms, ..Options::default() }
@@ -331,9 +339,10 @@ where
     }
 }
 
-async fn get_key(caller: Caller, uri: Uri, Params(max_wait): Params<TimeoutOption>) -> Reply {
-    let read = api::Read { keys: vec![tail(&uri)], ..Default::default() };
-    let mut answer = caller.run(max_wait.into(), Operation::Read(read)).await;
+async fn get_key(caller: Caller, uri: Uri, Params(options): Params<ReadOptions>) -> Reply {
+    let ReadOptions { timeout_ms, max_age_ms, min_epoch } = options;
+    let read = api::Read { keys: vec![tail(&uri)], max_age_ms, min_epoch, ..Default::default() };
+    let mut answer = caller.run(TimeoutOption { timeout_ms }.into(), Operation::Read(read)).await;
     let row = answer.rows.pop();
     let mut reply = found_or_not(&answer, row.is_some());
     if let Some(row) = row {

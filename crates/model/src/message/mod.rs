@@ -400,6 +400,8 @@ pub enum Down {
     RoundTrip(Duration),
     /// An epoch's wall time, which a partition without slices would not learn.
     WallTime(Epoch, u64),
+    /// The reply to [`Up::WantFloor`].
+    Floor(u64, Epoch),
 }
 
 /// All the slices that are not empty, after one epoch and up to another.
@@ -435,6 +437,8 @@ pub enum Up {
     Checkpoint { watermark: Watermark, durable: bool, branch: Branch },
     /// For the moves, the join or the retirement that could go on. It is repeated for as long as it is not empty.
     Wishes(crate::moves::Wishes),
+    /// Asks for a [floor](crate::read), under a random ticket.
+    WantFloor(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -467,6 +471,18 @@ pub enum Relayed {
     ProxyLoans {
         home: PartitionId,
         loans: Vec<preview::ProxyLoan>,
+    },
+    /// From a sequencer in one of its lives: a run of [`Asked`](crate::read::Asked).
+    Reads {
+        boot: u64,
+        #[serde(with = "codec::shared")]
+        reads: Bytes,
+    },
+    /// A run of [`Replied`](crate::read::Replied).
+    Rows {
+        boot: u64,
+        #[serde(with = "codec::shared")]
+        replies: Bytes,
     },
 }
 

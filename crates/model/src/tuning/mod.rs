@@ -21,6 +21,7 @@ mod gossip;
 mod intake;
 mod path;
 mod pull;
+mod reads;
 mod sequencer;
 
 use std::time::Duration;
@@ -33,6 +34,7 @@ pub use gossip::*;
 pub use intake::*;
 pub use path::*;
 pub use pull::*;
+pub use reads::*;
 pub use sequencer::*;
 
 use crate::Settings;
@@ -50,6 +52,7 @@ pub struct Tuning {
     pub pull: PullTuning,
     pub gossip: GossipTuning,
     pub intake: IntakeTuning,
+    pub reads: ReadTuning,
 }
 
 /// The values from which the rest are derived.
@@ -102,6 +105,7 @@ impl Tuning {
             pull: PullTuning::derive(&base),
             gossip: GossipTuning::derive(&base),
             intake: IntakeTuning::derive(&base),
+            reads: ReadTuning::derive(&base),
         };
         consensus::check(&tuning, &base)?;
         sequencer::check(&tuning, &base)?;

@@ -86,12 +86,17 @@ impl Gateway {
         replica: ReplicaTimes,
         context: &mut Context,
     ) {
-        let Some(&mut Request { submission_id, arrived, .. }) = self.requests.find(handle) else {
+        let Some(&mut Request { submission_id, arrived, ref submission, .. }) =
+            self.requests.find(handle)
+        else {
             return;
         };
-        if let Some(submission_id) =
-            rider.map(|it| self.requests[it].submission_id).or(submission_id)
-        {
+        let own = (submission_id, submission.recency);
+        let of_rider = rider
+            .map(|it| &self.requests[it])
+            .map(|it| (Some(it.submission_id), it.submission.recency));
+        // A read that was first tried outside the log has waited for longer than the gateway knows.
+        if let (Some(submission_id), None) = of_rider.unwrap_or(own) {
             let times = timeline.stages(arrived, replica, context.now);
             context.effects.stage_times.push((submission_id, times));
         }

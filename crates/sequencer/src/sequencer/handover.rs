@@ -34,6 +34,7 @@ impl Sequencer {
             .chain([&self.lane.group]);
         self.gateway.draining
             && !self.gateway.owes_answers()
+            && self.reads.pending() == 0
             && groups.all(|group| group.leader().is_some() && !group.is_leader())
     }
 

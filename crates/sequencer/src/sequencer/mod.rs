@@ -31,7 +31,7 @@ use crate::{
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
     epochs::{Chain, ConfigChanges, Echoes, EpochMember, SteadyClock},
-    gateway::{Flood, FloodRoom, Gates, Gateway, Leader, Outlook, Submission, SubmissionId},
+    gateway::{Flood, FloodRoom, Gates, Gateway, Leader, Outlook, Reads, Submission, SubmissionId},
     lane::Lane,
     path::{Speed, Syncs},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
@@ -43,6 +43,7 @@ pub struct Sequencer {
     context: Context,
     gateway: Gateway,
     gates: Gates,
+    reads: Reads,
     lane: Lane,
     epoch_member: Option<EpochMember>,
     chain: Chain,
@@ -102,6 +103,7 @@ impl Sequencer {
         Sequencer {
             gateway: Gateway::new(&context),
             gates: Gates::default(),
+            reads: Reads::default(),
             lane,
             epoch_member,
             chain: Chain::new(&context),
@@ -144,6 +146,9 @@ impl Sequencer {
     ) {
         self.context.now = now;
         self.unanswered += 1;
+        if self.reads.can_take(&submission, &self.context) && !self.gateway.draining {
+            return self.reads.take(submission_id, submission, waited);
+        }
         self.gateway.submit(
             submission_id,
             submission,
@@ -229,7 +234,8 @@ impl Sequencer {
         }
         let unanswered = self.unanswered.checked_sub(self.context.effects.answers.len());
         self.unanswered = unanswered.expect("a submission is answered only once");
-        assert!(self.unanswered <= self.gateway.pending(), "a submission is dropped unanswered");
+        let pending = self.gateway.pending() + self.reads.pending();
+        assert!(self.unanswered <= pending, "a submission is dropped unanswered");
         effects.messages.append(&mut self.context.effects.messages);
         self.release_writes(effects);
         effects.jobs.append(&mut self.context.effects.jobs);
@@ -408,6 +414,7 @@ impl Sequencer {
             context.strides.note_assembled(txns, context.placement.topology(), context.now);
             self.router.plan(epoch, &loan_counts, context);
             self.gateway.revoked = assembled.revoked;
+            self.reads.hear_epoch(epoch, own_batches.iter().map(|it| it.0), context);
             self.gateway.hear_epoch((epoch, time), clocks_disagree, own_batches, context);
             if assembled.changes_catalog {
                 self.gateway.unread_change = Some(epoch);
@@ -439,6 +446,7 @@ impl Sequencer {
         self.gateway.receipts_expire = chain.head().receipts_since > LogTime::default();
         self.gateway.successor_due = lane.group.successor_due();
         self.gates.poll(context);
+        self.reads.poll(&mut self.gateway, (chain.head().epoch, chain.head().time), context);
         // What a trim frees may be needed for the next copy, and throttled requests would take it at once.
         if self.lane.copies.reckoned_at != self.chain.oldest().epoch {
             self.reckon_copies();

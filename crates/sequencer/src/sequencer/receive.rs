@@ -46,6 +46,9 @@ impl Sequencer {
                     context.send(to, Order::Wishes((partition, zone), wishes));
                 }
             }
+            (Message::Up(Up::WantFloor(ticket)), _) => {
+                self.reads.want_floor(from, ticket, &mut self.gateway, now)
+            }
             (Message::Up(message), NodeId::Replica(partition, zone)) => {
                 if let Up::Checkpoint { ref watermark, durable, branch } = message {
                     if durable && !self.chain.has_reached(watermark.through, branch) {
@@ -73,6 +76,13 @@ impl Sequencer {
                 let leader = self.lane.group.leader();
                 match *body {
                     Relayed::ReconQuery(query) => self.gateway.hear_recon_query(query, context),
+                    Relayed::Rows { boot, replies }
+                        if boot == context.boot
+                            && let NodeId::Replica(partition, zone) = replica =>
+                    {
+                        let (gateway, time) = (&mut self.gateway, self.chain.head().time);
+                        self.reads.hear_rows((partition, zone), replies, gateway, time, context)
+                    }
                     Relayed::Preview { ticket: Some(ticket), .. } => {
                         self.gateway.previews.hear(replica, ticket, now)
                     }

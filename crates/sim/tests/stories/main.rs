@@ -26,6 +26,7 @@ mod moves;
 mod open_seeds;
 mod outsize;
 mod path;
+mod reads;
 mod reasons;
 mod record_quota;
 mod remedies;

@@ -73,14 +73,18 @@ class Request(_message.Message):
     def __init__(self, sequence: _Optional[int] = ..., id: _Optional[bytes] = ..., saved_only: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., id_is_random: _Optional[bool] = ..., sent_after_ms: _Optional[int] = ..., attempt: _Optional[bytes] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., update: _Optional[_Union[Update, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., deploy: _Optional[_Union[Deploy, _Mapping]] = ..., list_modules: _Optional[_Union[ListModules, _Mapping]] = ..., look_up: _Optional[_Union[LookUp, _Mapping]] = ..., roll_back: _Optional[_Union[RollBack, _Mapping]] = ..., disable: _Optional[_Union[ProcedureSwitch, _Mapping]] = ..., enable: _Optional[_Union[ProcedureSwitch, _Mapping]] = ..., import_receipt: _Optional[_Union[ImportReceipt, _Mapping]] = ...) -> None: ...
 
 class Read(_message.Message):
-    __slots__ = ("keys", "prefixes", "ranges")
+    __slots__ = ("keys", "prefixes", "ranges", "max_age_ms", "min_epoch")
     KEYS_FIELD_NUMBER: _ClassVar[int]
     PREFIXES_FIELD_NUMBER: _ClassVar[int]
     RANGES_FIELD_NUMBER: _ClassVar[int]
+    MAX_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    MIN_EPOCH_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedScalarFieldContainer[bytes]
     prefixes: _containers.RepeatedScalarFieldContainer[bytes]
     ranges: _containers.RepeatedCompositeFieldContainer[Range]
-    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., prefixes: _Optional[_Iterable[bytes]] = ..., ranges: _Optional[_Iterable[_Union[Range, _Mapping]]] = ...) -> None: ...
+    max_age_ms: int
+    min_epoch: int
+    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., prefixes: _Optional[_Iterable[bytes]] = ..., ranges: _Optional[_Iterable[_Union[Range, _Mapping]]] = ..., max_age_ms: _Optional[int] = ..., min_epoch: _Optional[int] = ...) -> None: ...
 
 class Range(_message.Message):
     __slots__ = ("prefix", "limit", "after", "reverse", "write")
@@ -207,7 +211,7 @@ class Position(_message.Message):
     def __init__(self, epoch: _Optional[int] = ..., index: _Optional[int] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("sequence", "status", "position", "reason", "result", "rows", "modules", "found", "leader_zone", "log_time_ms", "history", "slow_down")
+    __slots__ = ("sequence", "status", "position", "reason", "result", "rows", "modules", "found", "leader_zone", "log_time_ms", "history", "age_ms", "slow_down")
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
@@ -219,6 +223,7 @@ class Answer(_message.Message):
     LEADER_ZONE_FIELD_NUMBER: _ClassVar[int]
     LOG_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
+    AGE_MS_FIELD_NUMBER: _ClassVar[int]
     SLOW_DOWN_FIELD_NUMBER: _ClassVar[int]
     sequence: int
     status: Status
@@ -231,8 +236,9 @@ class Answer(_message.Message):
     leader_zone: int
     log_time_ms: int
     history: str
+    age_ms: int
     slow_down: bool
-    def __init__(self, sequence: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., position: _Optional[_Union[Position, _Mapping]] = ..., reason: _Optional[_Union[Reason, _Mapping]] = ..., result: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., modules: _Optional[_Iterable[_Union[Module, _Mapping]]] = ..., found: _Optional[_Union[Answer, _Mapping]] = ..., leader_zone: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., history: _Optional[str] = ..., slow_down: _Optional[bool] = ...) -> None: ...
+    def __init__(self, sequence: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., position: _Optional[_Union[Position, _Mapping]] = ..., reason: _Optional[_Union[Reason, _Mapping]] = ..., result: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., modules: _Optional[_Iterable[_Union[Module, _Mapping]]] = ..., found: _Optional[_Union[Answer, _Mapping]] = ..., leader_zone: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., history: _Optional[str] = ..., age_ms: _Optional[int] = ..., slow_down: _Optional[bool] = ...) -> None: ...
 
 class Reason(_message.Message):
     __slots__ = ("code", "message", "retryable", "retry_after_ms", "partition")
@@ -291,7 +297,7 @@ class DescribeRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Cluster(_message.Message):
-    __slots__ = ("id", "partitions", "lanes", "nodes", "request_ttl_s", "log_time_ms", "slot_owners", "shape_version", "identity", "history", "founding")
+    __slots__ = ("id", "partitions", "lanes", "nodes", "request_ttl_s", "log_time_ms", "slot_owners", "shape_version", "identity", "history", "founding", "bounded_reads")
     ID_FIELD_NUMBER: _ClassVar[int]
     PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     LANES_FIELD_NUMBER: _ClassVar[int]
@@ -303,6 +309,7 @@ class Cluster(_message.Message):
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
     FOUNDING_FIELD_NUMBER: _ClassVar[int]
+    BOUNDED_READS_FIELD_NUMBER: _ClassVar[int]
     id: str
     partitions: int
     lanes: int
@@ -314,7 +321,8 @@ class Cluster(_message.Message):
     identity: str
     history: str
     founding: str
-    def __init__(self, id: _Optional[str] = ..., partitions: _Optional[int] = ..., lanes: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., request_ttl_s: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., slot_owners: _Optional[_Iterable[int]] = ..., shape_version: _Optional[int] = ..., identity: _Optional[str] = ..., history: _Optional[str] = ..., founding: _Optional[str] = ...) -> None: ...
+    bounded_reads: bool
+    def __init__(self, id: _Optional[str] = ..., partitions: _Optional[int] = ..., lanes: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., request_ttl_s: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., slot_owners: _Optional[_Iterable[int]] = ..., shape_version: _Optional[int] = ..., identity: _Optional[str] = ..., history: _Optional[str] = ..., founding: _Optional[str] = ..., bounded_reads: _Optional[bool] = ...) -> None: ...
 
 class Node(_message.Message):
     __slots__ = ("name", "address", "lane", "partition", "zone", "replacements")
