@@ -41,10 +41,12 @@ impl Allowance {
         if level < Allowance::FULL.0 { Allowance(level) } else { Allowance::FULL }
     }
 
+    #[inline]
     pub fn level(self) -> u8 {
         self.0
     }
 
+    #[inline]
     pub fn raised_by(self, levels: u8) -> Allowance {
         Allowance::at_level(self.0 + levels)
     }
@@ -93,6 +95,7 @@ impl Allowance {
     /// The full allowance decides outcomes, so it gives each partition a generous part. A smaller
     /// one is divided more tightly, because its sender is charged for all the parts: a request
     /// whose rows are spread unevenly then merely runs again.
+    #[inline]
     pub fn per_partition(self, partitions: usize) -> Allowance {
         let halvings = partitions.div_ceil(limits::FULL_PARTITIONS).next_power_of_two().ilog2();
         let min = Allowance::covering(Size { rows: 0, bytes: limits::PARTITION_BYTES }, 0);

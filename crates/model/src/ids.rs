@@ -83,12 +83,14 @@ impl Default for Weight {
 }
 
 impl LaneId {
+    #[inline]
     pub fn index(self) -> usize {
         self.0.into()
     }
 }
 
 impl PartitionId {
+    #[inline]
     pub fn index(self) -> usize {
         self.0.into()
     }
@@ -97,27 +99,32 @@ impl PartitionId {
 impl Zone {
     pub const ALL: [Zone; 3] = [Zone(0), Zone(1), Zone(2)];
 
+    #[inline]
     pub fn index(self) -> usize {
         self.0.into()
     }
 
     /// The zone `steps` further round the component, for trying each in turn.
+    #[inline]
     pub fn plus(self, steps: u32) -> Zone {
         Zone((self.0 + (steps % 3) as u8) % 3)
     }
 }
 
 impl Epoch {
+    #[inline]
     pub fn next(self) -> Epoch {
         Epoch(self.0 + 1)
     }
 
     /// Its first position.
+    #[inline]
     pub fn start(self) -> Position {
         Position { epoch: self, index: 0 }
     }
 
     /// The epoch `count` earlier, or epoch 0.
+    #[inline]
     pub fn back(self, count: u64) -> Epoch {
         Epoch(self.0.saturating_sub(count))
     }
@@ -179,6 +186,7 @@ pub enum NodeId {
 
 impl NodeId {
     /// The member of this node's lane or partition that is in `zone`.
+    #[inline]
     pub fn in_zone(self, zone: Zone) -> NodeId {
         match self {
             NodeId::Sequencer(lane, _) => NodeId::Sequencer(lane, zone),
@@ -186,6 +194,7 @@ impl NodeId {
         }
     }
 
+    #[inline]
     pub fn zone(self) -> Zone {
         match self {
             NodeId::Sequencer(_, zone) | NodeId::Replica(_, zone) => zone,

@@ -254,6 +254,7 @@ impl Topology {
     }
 
     /// The lane whose sequencers feed this partition's replicas.
+    #[inline]
     pub fn dispatcher_of(self, partition: PartitionId) -> LaneId {
         LaneId(partition.0 % self.lanes)
     }
@@ -278,6 +279,7 @@ impl Topology {
     }
 
     /// How many deputies a lane has. With two, the logs outlast as many failures as the epoch log.
+    #[inline]
     pub fn deputies(self) -> u16 {
         (self.lanes - 1).min(2)
     }
@@ -287,10 +289,12 @@ impl Topology {
         self.deputies_of(lane).flat_map(|it| Zone::ALL.map(|zone| NodeId::Sequencer(it, zone)))
     }
 
+    #[inline]
     pub fn all_partitions(self) -> impl Iterator<Item = PartitionId> {
         (0..self.partitions).map(PartitionId)
     }
 
+    #[inline]
     pub fn all_lanes(self) -> impl Iterator<Item = LaneId> {
         (0..self.lanes).map(LaneId)
     }

@@ -15,6 +15,7 @@ pub struct Time {
 
 impl Add<Duration> for Time {
     type Output = Time;
+    #[inline]
     fn add(self, duration: Duration) -> Time {
         Time { micros: self.micros + duration.as_micros() as u64 }
     }
@@ -22,6 +23,7 @@ impl Add<Duration> for Time {
 
 impl Sub<Duration> for Time {
     type Output = Time;
+    #[inline]
     fn sub(self, duration: Duration) -> Time {
         Time { micros: self.micros.saturating_sub(duration.as_micros() as u64) }
     }
@@ -29,6 +31,7 @@ impl Sub<Duration> for Time {
 
 impl Sub for Time {
     type Output = Duration;
+    #[inline]
     fn sub(self, earlier: Time) -> Duration {
         Duration::from_micros(self.micros.saturating_sub(earlier.micros))
     }
@@ -45,6 +48,7 @@ pub struct LogTime {
 
 impl Add<Duration> for LogTime {
     type Output = LogTime;
+    #[inline]
     fn add(self, duration: Duration) -> LogTime {
         LogTime { millis: self.millis + duration.as_millis() as u64 }
     }

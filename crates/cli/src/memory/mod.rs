@@ -44,6 +44,9 @@ const MEDIUM_BYTES: RangeInclusive<usize> = (8 << 10) + 1..=512 << 10;
 /// each end grow to 64 MiB.
 const MAX_FREE_END_BYTES: i32 = 1 << 20;
 
+/// Every block of mimalloc's has it, so its slower calls for aligned blocks are needless.
+const USUAL_ALIGNMENT: usize = 8;
+
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 /// Far longer than our own thread ever leaves it.
@@ -98,6 +101,8 @@ unsafe impl GlobalAlloc for BySize {
         unsafe {
             if takes_from_system(layout.size()) {
                 System.alloc(layout)
+            } else if layout.align() <= USUAL_ALIGNMENT {
+                libmimalloc_sys::mi_malloc(layout.size()).cast()
             } else {
                 MiMalloc.alloc(layout)
             }
@@ -126,6 +131,9 @@ unsafe impl GlobalAlloc for BySize {
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_bytes: usize) -> *mut u8 {
         match (is_from_system(block, layout.size()), takes_from_system(new_bytes)) {
             (true, true) => unsafe { System.realloc(block, layout, new_bytes) },
+            (false, false) if layout.align() <= USUAL_ALIGNMENT => unsafe {
+                libmimalloc_sys::mi_realloc(block.cast(), new_bytes).cast()
+            },
             (false, false) => unsafe { MiMalloc.realloc(block, layout, new_bytes) },
             _ => unsafe {
                 let moved =
