@@ -15,7 +15,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
-use lockstep_platform::reactor::{Event, Seat, WAKE};
+use lockstep_platform::reactor::{Event, Seat};
 use serde::{Deserialize, Serialize};
 
 use super::link::Link;
@@ -127,7 +127,7 @@ impl Trunk {
     fn queue(&self, state: &mut TrunkState, piece: &Piece) {
         state.is_broken = state.is_broken || !self.link.lock().outbox.push(piece);
         if let (false, Some(writer)) = (mem::replace(&mut state.has_fresh, true), &self.writer) {
-            writer.post(Event { key: WAKE, ..Event::default() });
+            writer.wake_after_round();
         }
     }
 }

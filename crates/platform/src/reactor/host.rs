@@ -5,9 +5,11 @@
 //! may block. While that thread waits, it serves the whole host: it runs the turns of any seat that has
 //! [lent](super::Reactor::lend) its loop, or else it polls, or else it sleeps because another thread polls.
 //!
-//! One thread is thus awake under a light load. Once no thread has been idle for [`RELIEF_AFTER`], a sleeper is
-//! woken, and so on at that interval. So a long or blocked turn hardly delays the other seats, and a heavy load
-//! gets a thread for each seat. A host with one seat is a plain event loop.
+//! One thread is thus awake under a light load. The turns that are due together are a *round*. If the latest turns
+//! suggest that the rest of it will take several times [`RELIEF_AFTER`], so many sleepers are woken at once. A turn can
+//! also be long without warning, so one more is woken whenever no thread has been idle for that time. So a long or
+//! blocked turn hardly delays the other seats, and a heavy load gets a thread for each seat. A host with one seat is a
+//! plain event loop.
 //!
 //! `epoll` counts its timeout in whole milliseconds, a fifth of an epoch, so deadlines use a timer
 //! descriptor. Most deadlines are timeouts that only ever move away. A system call in every turn would
@@ -15,13 +17,14 @@
 //! only once it would end the wait before half of it has passed.
 //!
 //! Invariants: a seat has at most one turn at a time. No turn begins without a poll since the seat's last one,
-//! unless another thread is polling.
+//! unless another thread is polling, or the seat has waited for a round.
 
 use std::{
     collections::VecDeque,
     io, mem,
     os::fd::{AsRawFd, OwnedFd},
     sync::{Arc, Condvar, Mutex, MutexGuard, Weak},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -53,6 +56,8 @@ pub struct Host {
     interrupt: Waker,
     timer: OwnedFd,
     started: Instant,
+    /// No more threads are woken for a round. The other processors are left to the machine's sequencer.
+    max_round_threads: usize,
 }
 
 #[derive(Default)]
@@ -65,6 +70,13 @@ struct State {
     poller: Option<(usize, bool)>,
     /// The seats whose threads sleep. The last is woken first, since its caches are the warmest.
     sleepers: Vec<usize>,
+    /// The threads that run a turn, and those that have been woken and have yet to run.
+    running: usize,
+    waking: usize,
+    /// A moving average.
+    usual_turn: Duration,
+    /// The seat that waits for the end of the round.
+    closer: Option<usize>,
     timer_due: Time,
     /// It comes with the second seat.
     relief: Option<Relief>,
@@ -74,6 +86,8 @@ struct State {
 struct Seat {
     events: Vec<Event>,
     phase: Phase,
+    /// While it waits for the end of a round: when its turn comes at the latest.
+    closes_at: Option<Time>,
     turn: Option<&'static mut Turn<'static>>,
     alarm: Arc<Condvar>,
 }
@@ -110,6 +124,7 @@ impl Host {
             registry,
             timer,
             started: Instant::now(),
+            max_round_threads: thread::available_parallelism().map_or(1, |it| it.get().div_ceil(2)),
         }))
     }
 
@@ -142,6 +157,18 @@ impl Host {
             drop(state);
             self.interrupt_poll();
         }
+    }
+
+    /// Gives the seat a turn once the present round has ended, or after [`RELIEF_AFTER`]. Only one seat may ask for this.
+    pub(super) fn wake_after_round(&self, seat: usize) {
+        let (now, mut state) = (self.now(), self.lock());
+        if state.running == 0 {
+            drop(state);
+            return self.post(seat, Event { key: super::WAKE, ..Event::default() });
+        }
+        state.closer = Some(seat);
+        state.seats[seat].closes_at.get_or_insert(now + RELIEF_AFTER);
+        self.rest(&mut state, seat);
     }
 
     pub(super) fn take_events(&self, seat: usize) -> Vec<Event> {
@@ -191,9 +218,22 @@ impl Host {
         mem::swap(events, &mut state.seats[seat].events);
         let is_watched = state.poller.is_some() && state.due.is_empty();
         state.set_relief(!is_watched);
+        (state.seats[seat].closes_at, state.running) = (None, state.running + 1);
+        state.closer.take_if(|closer| *closer == seat);
+        let shares = (state.usual_turn * state.due.len() as u32).div_duration_f32(RELIEF_AFTER);
+        let threads = self.max_round_threads.min(1 + shares as usize);
+        (state.running + state.waking..threads).for_each(|_| state.wake_a_sleeper());
+        let began = (!state.due.is_empty()).then(Instant::now);
         drop(state);
         let next = turn(events);
+        let took = began.map(|it| it.elapsed().min(RELIEF_AFTER));
         let mut state = self.lock();
+        state.usual_turn = took.map_or(state.usual_turn, |took| (state.usual_turn + took) / 2);
+        state.running -= 1;
+        if let Some(closer) = state.closer.filter(|_| state.running == 0 && state.due.is_empty()) {
+            state.seats[closer].closes_at = Some(Time::default());
+            self.call_if_due(&mut state, closer, Time::default());
+        }
         match next {
             Some(until) => {
                 let lent = &mut state.seats[seat];
@@ -207,9 +247,7 @@ impl Host {
 
     /// For a seat that has just become idle. A poll that is under way knows nothing of it.
     fn rest(&self, state: &mut State, seat: usize) {
-        let (Some(_), Phase::Idle { until }) = (state.poller, state.seats[seat].phase) else {
-            return;
-        };
+        let (Some(_), Some(until)) = (state.poller, state.seats[seat].deadline()) else { return };
         let now = self.now();
         if !self.call_if_due(state, seat, now) && until < state.timer_due {
             self.set_timer(state, now, until);
@@ -265,6 +303,7 @@ impl Host {
         state.seats[seat].phase = Phase::Away;
         if let Some(at) = state.sleepers.iter().position(|&it| it == seat) {
             state.sleepers.remove(at);
+            state.waking += 1;
             state.seats[seat].alarm.notify_one();
         } else if state.poller.is_some_and(|(it, _)| it == seat) && state.take_sleeping_poller() {
             self.interrupt_poll();
@@ -274,7 +313,9 @@ impl Host {
     fn sleep(mut state: Guard, me: usize) -> Guard {
         state.sleepers.push(me);
         let alarm = state.seats[me].alarm.clone();
-        alarm.wait_while(state, |state| state.sleepers.contains(&me)).unwrap()
+        let mut state = alarm.wait_while(state, |state| state.sleepers.contains(&me)).unwrap();
+        state.waking -= 1;
+        state
     }
 
     fn set_timer(&self, state: &mut State, now: Time, due: Time) {
@@ -299,6 +340,7 @@ impl State {
 
     fn wake_a_sleeper(&mut self) {
         if let Some(seat) = self.sleepers.pop() {
+            self.waking += 1;
             self.seats[seat].alarm.notify_one();
         }
     }
@@ -316,6 +358,7 @@ impl Seat {
     /// `None` unless it is idle.
     fn deadline(&self) -> Option<Time> {
         let Phase::Idle { until } = self.phase else { return None };
+        let until = self.closes_at.map_or(until, |at| at.min(until));
         Some(if self.events.is_empty() { until } else { Time::default() })
     }
 }

@@ -77,6 +77,11 @@ impl Seat {
     pub fn post(&self, event: Event) {
         self.host.post(self.number, event);
     }
+
+    /// The same for a seat that has lent its loop, but lets the other seats' turns that are due come first, briefly.
+    pub fn wake_after_round(&self) {
+        self.host.wake_after_round(self.number);
+    }
 }
 
 impl Reactor {
@@ -237,6 +242,33 @@ mod tests {
                 };
                 scope.spawn(move || reactor.lend(start, turn));
             }
+        });
+    }
+
+    /// The turn that asks for it blocks until it has come.
+    #[test]
+    fn a_seat_that_waits_for_a_round_gets_its_turn_even_if_the_round_does_not_end() {
+        const LAPS: usize = 50;
+        let (host, (sender, receiver)) = (Host::new().unwrap(), std::sync::mpsc::channel());
+        let [mut closer, mut other] = [(); 2].map(|()| Reactor::on(&host).unwrap());
+        let (seat, mut sent, mut laps) = (closer.seat().clone(), 0, 0);
+        let flow = |laps, next| {
+            if laps < LAPS { ControlFlow::Continue(next) } else { ControlFlow::Break(()) }
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                closer.lend(NEVER, |_, _| {
+                    sender.send(()).unwrap();
+                    sent += 1;
+                    flow(sent, NEVER)
+                })
+            });
+            other.lend(Time::default(), move |_, now| {
+                seat.wake_after_round();
+                receiver.recv().unwrap();
+                laps += 1;
+                flow(laps, now + Duration::from_micros(fastrand::u64(..1000)))
+            });
         });
     }
 
