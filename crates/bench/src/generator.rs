@@ -13,7 +13,7 @@ use std::{
 
 use fastrand::Rng;
 use lockstep_client::{Answer, Client, Options, Request, THROTTLED};
-use lockstep_model::{PartitionId, Position};
+use lockstep_model::{PartitionId, Position, prefetch::prefetch};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -32,6 +32,7 @@ const PACE: Duration = Duration::from_micros(500);
 const IDLE_PAUSE: Duration = Duration::from_millis(5);
 /// Requests drawn before answers are looked at again.
 const TURN: usize = 4096;
+const ANSWERS_AT_ONCE: usize = 32;
 const MAX_IN_FLIGHT: usize = 250_000;
 /// Doubtful operations are sent again at most this many at a time, and this long after an answer.
 const MAX_RESOLVING: usize = 2000;
@@ -108,7 +109,7 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
     let mut generator = Generator {
         stage,
         client: &client,
-        drawer: Drawer { args, population, ledger, rng },
+        drawer: Drawer::new(args, population, ledger, rng),
         flights: Slab::new(),
         next_serial: thread.into(),
         outbox: Vec::new(),
@@ -122,14 +123,19 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
     };
     // Bounded by what the client has in flight, and one turn's refusals.
     let (answered, answers) = mpsc::channel();
+    let mut heard = Vec::new();
     let end = start + Duration::from_secs((args.warmup + args.seconds).into());
     let mut give_up = end + options.timeout + args.max_wait();
 
     while (arrivals.peek().is_some() || !generator.flights.is_empty()) && Instant::now() < give_up {
         let now = Instant::now();
-        for (ticket, answer, taken_at, at) in answers.try_iter() {
-            generator.note_pace(ticket, &answer, taken_at);
-            generator.on_answer(ticket, answer, at);
+        while let Ok(first) = answers.try_recv() {
+            heard.extend([first].into_iter().chain(answers.try_iter().take(ANSWERS_AT_ONCE - 1)));
+            generator.prefetch(heard.iter().map(|(ticket, ..): &(Ticket, _, _, _)| ticket.flight));
+            for (ticket, answer, taken_at, at) in heard.drain(..) {
+                generator.note_pace(ticket, &answer, taken_at);
+                generator.on_answer(ticket, answer, at);
+            }
         }
         for _ in 0..TURN {
             let Some((at, class)) = arrivals.next_if(|&(at, _)| start + at <= now) else { break };
@@ -213,6 +219,17 @@ impl Generator<'_> {
     fn report_to(&mut self, tally: &mut Tally) {
         self.samples.drain(..).for_each(|sample| tally.record(sample));
         self.completed.drain(..).for_each(|(class, second)| tally.complete(class, second));
+    }
+
+    /// Has the processor fetch these flights, and then their traders' accounts.
+    fn prefetch(&self, flights: impl Iterator<Item = usize> + Clone) {
+        let flights = flights.map(|it| &self.flights[it]);
+        flights.clone().for_each(prefetch);
+        let traders = flights.filter_map(|flight| match flight.op {
+            Op::Trade { deal, .. } => Some([deal.seller, deal.buyer]),
+            _ => None,
+        });
+        self.stage.ledger.prefetch(traders.flatten());
     }
 
     fn launch(&mut self, class: Class, intended: Instant) {

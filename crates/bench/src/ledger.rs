@@ -14,6 +14,7 @@ use std::{
 };
 
 use lockstep_client::Answer;
+use lockstep_model::prefetch::Burst;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -169,6 +170,13 @@ impl Ledger {
 
     pub fn account(&self, player: Player) -> MutexGuard<'_, Account> {
         lock(&self.accounts[(player / self.share.count) as usize])
+    }
+
+    /// Has the processor fetch these players' accounts.
+    pub fn prefetch(&self, players: impl Iterator<Item = Player>) {
+        let mut burst = Burst::new();
+        players.for_each(|it| burst.add(&self.accounts[(it / self.share.count) as usize]));
+        burst.fetch();
     }
 
     pub fn known(&self, player: Player) -> Known {

@@ -19,6 +19,7 @@ const FEE_READ_RATE: f64 = 100.0;
 const CROWD_VIEW_WALLETS: usize = 4;
 /// Pairs tried in search of one with something to sell.
 const PAIR_TRIES: usize = 100;
+const PAIRS_AT_ONCE: usize = 16;
 /// A buyer with this many items sells instead, or a hot player's hoard would grow without end.
 const HOARD: usize = 2000;
 
@@ -137,9 +138,15 @@ pub struct Drawer<'a> {
     pub population: &'a Population,
     pub ledger: &'a Ledger,
     pub rng: Rng,
+    /// The first pairs for the next sales, and whether each crosses.
+    pairs: Vec<(bool, (Player, Player))>,
 }
 
-impl Drawer<'_> {
+impl<'a> Drawer<'a> {
+    pub fn new(args: &'a Args, population: &'a Population, ledger: &'a Ledger, rng: Rng) -> Self {
+        Drawer { args, population, ledger, rng, pairs: Vec::new() }
+    }
+
     pub fn chance(&mut self, share: f64) -> bool {
         share > 0.0 && self.rng.f64() < share
     }
@@ -263,9 +270,10 @@ impl Drawer<'_> {
     /// If the first of a pair has nothing to sell they change roles, so hot players keep their
     /// share of the trades.
     fn sale(&mut self) -> Option<Deal> {
-        let cross = self.chance(self.args.cross);
-        for _ in 0..PAIR_TRIES {
-            let (a, b) = self.population.pair(cross, &mut self.rng);
+        let (cross, first) = self.next_pair();
+        for tries in 0..PAIR_TRIES {
+            let (a, b) =
+                if tries == 0 { first } else { self.population.pair(cross, &mut self.rng) };
             let hoards = self.ledger.account(b).free.len() >= HOARD;
             for (seller, buyer) in if hoards { [(b, a), (a, b)] } else { [(a, b), (b, a)] } {
                 if let Some(item) = self.take_item(seller) {
@@ -275,6 +283,18 @@ impl Drawer<'_> {
             }
         }
         None
+    }
+
+    /// Pairs are drawn several at a time, so that the processor fetches their accounts together.
+    fn next_pair(&mut self) -> (bool, (Player, Player)) {
+        if self.pairs.is_empty() {
+            for _ in 0..PAIRS_AT_ONCE {
+                let cross = self.chance(self.args.cross);
+                self.pairs.push((cross, self.population.pair(cross, &mut self.rng)));
+            }
+            self.ledger.prefetch(self.pairs.iter().flat_map(|&(_, (a, b))| [a, b]));
+        }
+        self.pairs.pop().expect("some have been drawn")
     }
 
     fn take_item(&mut self, seller: Player) -> Option<Item> {
@@ -378,7 +398,7 @@ mod tests {
         let ledger = Ledger::new(Names::new("t", 0), args.players, Share::WHOLE, 4).with_crowd(10);
         ledger.crowd().for_each(|member| ledger.crowd_items(member).extend(0..2000));
         let rng = Rng::with_seed(1);
-        let mut drawer = Drawer { args: &args, population: &population, ledger: &ledger, rng };
+        let mut drawer = Drawer::new(&args, &population, &ledger, rng);
 
         let (mut by_bots, books) = (0, &mut Books::default());
         for _ in 0..10_000 {
@@ -407,7 +427,7 @@ mod tests {
         let ledger = ledger.with_crowd(crowd::members(&args).unwrap());
         ledger.crowd().for_each(|member| ledger.crowd_items(member).extend(0..2000));
         let rng = Rng::with_seed(1);
-        let mut drawer = Drawer { args: &args, population: &population, ledger: &ledger, rng };
+        let mut drawer = Drawer::new(&args, &population, &ledger, rng);
 
         let mut traders = BTreeSet::new();
         for (second, (generation, new)) in (0..).zip([(0, false), (1, true), (1, false), (2, true)])
@@ -435,7 +455,7 @@ mod tests {
         (0..args.players)
             .for_each(|p| *ledger.account(p) = census.count_seeded(p, args.inventory()));
         let rng = Rng::with_seed(1);
-        let mut drawer = Drawer { args: &args, population: &population, ledger: &ledger, rng };
+        let mut drawer = Drawer::new(&args, &population, &ledger, rng);
 
         let (mut in_flight, mut books, mut hottest) = (VecDeque::new(), Books::default(), 0);
         for _ in 0..500_000 {

@@ -27,7 +27,8 @@ const UNRETRIED_CODES: [&str; 9] = [
 ];
 
 pub(crate) struct Submission {
-    pub request: Request,
+    /// It is large, and would be copied into each queue and table.
+    pub request: Box<Request>,
     /// Is also told when the multiplexer took the request up.
     pub done: Box<dyn FnOnce(Answer, std::time::Instant) + Send>,
 }

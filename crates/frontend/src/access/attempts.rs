@@ -89,6 +89,13 @@ impl Taken {
         if attempt < self.forgotten_below || attempt >> 64 > self.newest_ticket.into() {
             return false;
         }
+        // Nearly every attempt lengthens a run, and no other begins just after it.
+        if let Some((_, end)) = self.runs.range_mut(..=attempt + 1).next_back()
+            && *end == attempt
+        {
+            *end += 1;
+            return true;
+        }
         let start = match self.runs.range(..=attempt).next_back() {
             Some((_, &end)) if attempt < end => return false,
             Some((&start, &end)) if attempt == end => start,
