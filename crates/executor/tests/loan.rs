@@ -250,7 +250,7 @@ fn a_replica_with_long_queues_finishes_more_in_a_turn_than_it_admits() {
     let order_rush = |cluster: &mut Cluster| {
         let txn = codec::encode(&Raw(&codec::encode(&add(&[(ALICE, 1)], 1))));
         let txns = txn.repeat(TASKS_PER_EPOCH as usize).into();
-        let section = Section { first_ordinal: 0, count: TASKS_PER_EPOCH, txns };
+        let section = Section { first_ordinal: 0, count: TASKS_PER_EPOCH, txns }.into();
         let empty = cluster.next_slice();
         cluster.order([Slice { locals: vec![(envelope(0), section)], ..empty.clone() }, empty]);
     };
@@ -335,7 +335,7 @@ impl Cluster {
     fn order_locals(&mut self, txns: [Txn; 2]) {
         self.order([0, 1].map(|index| {
             let txn = codec::encode(&Raw(&codec::encode(&txns[index])));
-            let section = Section { first_ordinal: 0, count: 1, txns: txn };
+            let section = Section { first_ordinal: 0, count: 1, txns: txn }.into();
             Slice { locals: vec![(envelope(index as u32), section)], ..self.next_slice() }
         }));
     }

@@ -27,7 +27,7 @@ use smallvec::SmallVec;
 use crate::{
     Allowance, Blob, Change, Config, Epoch, LogTime, PartitionId, Tenant,
     codec::{self, Malformed, Raw, shared::Shared},
-    log::{BatchId, ROUNDS, Section},
+    log::{BatchId, LocalSection, ROUNDS},
     streak::{Span, Streak},
     txn::{Access, IdempotencyRecord, Request},
 };
@@ -52,7 +52,7 @@ pub struct Slice {
     /// How many loans and hosted transactions there are together.
     pub cross_partition: u32,
     /// The local transactions, with the envelope of each section's first.
-    pub locals: Vec<(Envelope, Section)>,
+    pub locals: Vec<(Envelope, LocalSection)>,
     pub pooling: Pooling,
 }
 crate::first_variant!(Slice);
@@ -414,7 +414,8 @@ impl Slice {
     }
 
     pub fn bytes(&self) -> usize {
-        let locals: usize = self.locals.iter().map(|(_, section)| section.txns.len() + 64).sum();
+        let locals: usize =
+            self.locals.iter().map(|(_, section)| section.stored_bytes() + 64).sum();
         let rounds = self.rounds.iter().map(|round| round.lends.0.len() + round.hosted.bytes());
         let pooled = self.pooling.hosted.iter().map(|it| size_of_val(it) + it.2.heap_bytes());
         let config = self.config.iter().map(codec::encoded_len);

@@ -211,9 +211,12 @@ impl Oracle {
         assert!(is_due || record.receipts_since.millis == 0, "receipts are purged too early");
         let mut envelopes = Vec::new();
         for (batch, offsets) in log::order(batches) {
-            let locals = batch.locals.iter().map(|(home, section)| (Some(*home), section));
-            for (home, section) in batch.cross_partition.iter().map(|it| (None, it)).chain(locals) {
+            let locals = batch.locals.iter().map(|(home, section)| (Some(*home), section.unpack()));
+            for (home, section) in
+                batch.cross_partition.iter().map(|it| (None, it.clone())).chain(locals)
+            {
                 for (ordinal, txn) in (section.first_ordinal..).zip(section.encoded_txns()) {
+                    let txn = section.txns.slice_ref(txn);
                     envelopes.push((offsets.index_of(ordinal), batch, ordinal, txn, home));
                 }
             }
@@ -223,7 +226,7 @@ impl Oracle {
         let mut runs = Vec::new();
         for (index, Batch { id, deadline, .. }, ordinal, txn, home) in envelopes {
             assert_eq!(index as usize, runs.len(), "an epoch's indexes have a gap or a repeat");
-            let txn: Txn = codec::decode(txn).expect("the log holds transactions");
+            let txn: Txn = codec::decode(&txn).expect("the log holds transactions");
             let (position, time) = (Position { epoch: record.epoch, index }, record.time);
             let ReadWriteSet { accesses, request, .. } = &txn.read_write_set;
             let keys = accesses.iter().map(|access| Slot::of_key(&access.key));

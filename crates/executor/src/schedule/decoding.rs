@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Buf;
 use lockstep_model::{
     Epoch, LaneId, LogTime, NodeId, Zone, codec,
-    log::{BatchId, Section},
+    log::{BatchId, LocalSection, Section},
     slice::{Borrowing, Envelope, HostedReader, Lend, Slice},
     streak::Streak,
     txn::{Op, ReadWriteSet, Txn},
@@ -49,8 +49,9 @@ pub struct Moment {
 #[derive(Clone, Default)]
 pub struct Locals {
     moment: Moment,
-    /// What is left of each section, and the envelope of the first of that.
-    sections: VecDeque<(Envelope, Section)>,
+    /// What is left of the section that has been begun, and the envelope of the first of that.
+    begun: Option<(Envelope, Section)>,
+    sections: VecDeque<(Envelope, LocalSection)>,
 }
 
 impl Moment {
@@ -178,21 +179,26 @@ impl Spares {
 impl Locals {
     pub fn of(slice: &Slice) -> Locals {
         let sections = slice.locals.iter().filter(|(_, section)| section.count > 0).cloned();
-        Locals { moment: Moment::of(slice), sections: sections.collect() }
+        Locals { moment: Moment::of(slice), begun: None, sections: sections.collect() }
     }
 
     /// `None` if none is left.
     pub fn time(&self) -> Option<LogTime> {
-        (!self.sections.is_empty()).then_some(self.moment.time)
+        (self.begun.is_some() || !self.sections.is_empty()).then_some(self.moment.time)
     }
 
     pub fn left(&self) -> usize {
-        self.sections.iter().map(|(_, section)| section.count as usize).sum()
+        let begun = self.begun.iter().map(|(_, section)| section.count);
+        self.sections.iter().map(|(_, section)| section.count).chain(begun).sum::<u32>() as usize
     }
 
     #[inline]
     pub fn next(&mut self, spares: &mut Spares) -> Option<Box<Task>> {
-        let (envelope, section) = self.sections.front_mut()?;
+        if self.begun.is_none() {
+            self.begun =
+                self.sections.pop_front().map(|(first, section)| (first, section.unpack()));
+        }
+        let (envelope, section) = self.begun.as_mut()?;
         let mut rest = &section.txns[..];
         let length = codec::take::<&[u8]>(&mut rest).expect(ENCODED).len();
         // Short strings are read more quickly if other bytes follow them.
@@ -200,7 +206,7 @@ impl Locals {
         let task = spares.decode(self.moment, |_| (*envelope, txn));
         section.txns.advance(section.txns.len() - rest.len());
         (*envelope, section.count) = (envelope.plus(1), section.count - 1);
-        self.sections.pop_front_if(|(_, section)| section.count == 0);
+        self.begun.take_if(|(_, section)| section.count == 0);
         Some(task)
     }
 

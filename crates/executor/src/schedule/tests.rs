@@ -52,7 +52,7 @@ fn admit_reads_within(
     }
     let batch = BatchId { origin: ORIGIN, boot: 1, number: 1 };
     let envelope = Envelope { index: 0, batch, ordinal: 0, expired: false };
-    let locals = vec![(envelope, Section { first_ordinal: 0, count, txns: txns.into() })];
+    let locals = vec![(envelope, Section { first_ordinal: 0, count, txns: txns.into() }.into())];
     let (epoch, (time, rounds)) = (Epoch(1), Default::default());
     let slices = vec![Slice { epoch, time, rounds, locals, ..Slice::default() }];
     let through = Stamp { epoch, ..Stamp::default() };

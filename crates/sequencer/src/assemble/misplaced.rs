@@ -7,16 +7,19 @@
 //! Invariant: a transaction takes effect only on the partitions that own its slots in its epoch.
 
 use lockstep_model::{
-    Config, PartitionId, Slot, codec, log::Section, slice::Envelope, txn::Outline,
+    Config, PartitionId, Slot, codec,
+    log::{LocalSection, Section},
+    slice::Envelope,
+    txn::Outline,
 };
 
 /// Adds each transaction of a section to `locals`, as expired unless `home` owns all its slots and its token is in force.
 #[cold]
 pub fn split(
-    (first, section): (Envelope, &Section),
+    (first, section): (Envelope, Section),
     home: PartitionId,
     Config { placement, revoked, .. }: &Config,
-    locals: &mut Vec<(Envelope, Section)>,
+    locals: &mut Vec<(Envelope, LocalSection)>,
 ) {
     let mut rest = &section.txns[..];
     for mut envelope in (0..section.count).map(|place| first.plus(place)) {
@@ -28,6 +31,6 @@ pub fn split(
         envelope.expired |= slots.any(|slot| placement.partition_of_slot(slot) != home);
         envelope.expired |= revoked.contains(outline.tenant);
         let txns = section.txns.slice(start..section.txns.len() - rest.len());
-        locals.push((envelope, Section { first_ordinal: envelope.ordinal, count: 1, txns }));
+        locals.push((envelope, Section { first_ordinal: envelope.ordinal, count: 1, txns }.into()));
     }
 }

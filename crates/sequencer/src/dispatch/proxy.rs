@@ -134,8 +134,9 @@ fn make_loans<'a>(
             }
             round.hosted.txns().for_each(|txn| writes.add_txn(txn, epoch));
         }
-        let locals = slice.locals.iter().flat_map(|(_, section)| codec::each(&section.txns));
-        locals.for_each(|txn| writes.add_txn(txn, epoch));
+        for (_, section) in &slice.locals {
+            section.unpack().encoded_txns().for_each(|txn| writes.add_txn(txn, epoch));
+        }
     }
     loans
 }

@@ -131,7 +131,7 @@ proptest! {
         // Any part of the write may miss the disk, even its beginning.
         let mut bytes = Vec::new();
         let writes = vec![any_write(&logs, rng)].into();
-        Record { opening, writes }.encode(salt.address(number, offset), true, &mut bytes);
+        Record { opening, writes }.encode(salt.address(number, offset), &mut bytes);
         let from = rng.usize(..bytes.len());
         let missed = from..rng.usize(from + 1..=bytes.len());
         bytes[missed].iter_mut().for_each(|byte| *byte = !*byte);
@@ -221,38 +221,6 @@ fn a_value_that_forges_addresses_does_not_make_a_recycled_segment_look_corrupt()
     };
     assert!(!reopens_after_forgery(true), "only the salt stands in the way");
     assert!(reopens_after_forgery(false));
-}
-
-#[test]
-fn large_batches_take_less_room_if_they_repeat_and_come_back_as_they_were() {
-    let rng = &mut Rng::with_seed(1);
-    let call =
-        |rng: &mut Rng| format!("marketplace.claim {{drop:dragon}} {{{}}}/coins", rng.u8(..));
-    let calls = String::from_iter((0..2000).map(|_| call(rng))).into_bytes();
-    let noise = Vec::from_iter(calls.iter().map(|_| rng.u8(..)));
-    // Only a lane's records are padded.
-    for log in [LogId::Lane, LogId::Epochs] {
-        let dir = tempfile::tempdir().unwrap();
-        let (mut store, ..) = LogStore::open(dir.path()).unwrap();
-        store.has_wards = true;
-        let mut logs = Logs::default();
-        for (index, data) in (1..).zip([&calls, &noise, &calls]) {
-            let mut write = append(log, index..index + 1, rng);
-            write.entries[0].data = data.clone().into();
-            logs[log as usize].apply(&write);
-            let mut stored = Vec::new();
-            let writes = std::slice::from_ref(&write);
-            Record { opening: None, writes: writes.into() }.encode(
-                store.salt.address(1, 0),
-                true,
-                &mut stored,
-            );
-            assert_eq!(stored.len() < data.len() / 3, *data == calls);
-            store.write(writes).unwrap();
-        }
-        drop(store);
-        assert!(open(dir.path()).unwrap().1 == logs);
-    }
 }
 
 #[test]
