@@ -23,6 +23,7 @@
 //! replica's own state panics. A corrupt disk or a forked log is a
 //! [`Fault`](lockstep_model::store::Fault) instead, on which the driver acts.
 
+mod audience;
 mod bulk;
 mod changes;
 mod checkpoint;
@@ -30,7 +31,6 @@ mod context;
 mod exchange;
 mod job;
 mod memo;
-mod mirrors;
 mod moves;
 #[cfg(test)]
 mod no_procedures;

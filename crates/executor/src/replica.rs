@@ -8,7 +8,7 @@
 //!                                                    +----------------+
 //! ```
 //!
-//! A running replica that comes under suspicion goes back to `Restoring`, by way of a scrub. One whose store is
+//! A running replica that comes under suspicion goes back to `Restoring`, by way of a scrub. After an alarm all do, without one. One whose store is
 //! damaged begins at `Mending`, and goes on to `Restoring` or `Transferring`.
 //!
 //! A state transfer rewrites the store that loads and checkpoints use, so a transfer starts only
@@ -57,6 +57,8 @@ pub struct Replica {
     next_record_share: Time,
     /// Suspicion is ignored until then, so that a lasting difference cannot keep the partition down.
     next_recheck: Time,
+    /// When the state that is running was restored.
+    restored_at: Time,
     draining: bool,
     fault: Option<Fault>,
 }
@@ -69,6 +71,8 @@ enum Phase {
     Rechecking {
         since: Time,
         has_begun: bool,
+        /// Unset if the replica only replays, for an alarm.
+        scrubs: bool,
     },
     /// An unfinished state transfer has left the store a mixture of two states.
     Stateless,
@@ -118,6 +122,7 @@ impl Replica {
             reported: None,
             next_record_share: now,
             next_recheck: now,
+            restored_at: now,
             draining: false,
             fault: None,
         }
@@ -197,8 +202,16 @@ impl Replica {
                 self.reads.hear_reads((from, *boot), reads.clone(), context)
             }
             (_, Message::Down(Down::Floor(ticket, floor))) => self.reads.hear_floor(ticket, floor),
-            (Phase::Running(_), Message::Relay { body, .. }) if *body == Relayed::Suspect => {
-                self.recheck()
+            (_, Message::Relay { body, .. }) if *body == Relayed::Suspect => self.recheck(),
+            (Phase::Running(_), Message::Down(Down::Alarm(age))) => {
+                let since = now.before(age);
+                if self.restored_at < since + context.tuning.path.quarantine / 2 {
+                    tracing::error!(
+                        "a wrong row set may have come here: replaying from the checkpoint"
+                    );
+                    context.counters.count(Event::RolledBack);
+                    self.phase = Phase::Rechecking { since, has_begun: false, scrubs: false };
+                }
             }
             (Phase::Running(running), message) => {
                 let result = running.receive(from, message, context);
@@ -247,6 +260,7 @@ impl Replica {
                 tracing::info!(epoch = %summary.admitted.epoch, "restored the checkpoint");
                 context.record_shares.recall(summary.record_shares);
                 context.runtime.forget_modules();
+                self.restored_at = now;
                 self.phase = Phase::Running(Box::new(Running::new(
                     *restored, room, holdings, store, context,
                 )));
@@ -311,9 +325,19 @@ impl Replica {
             }
             Phase::Transferring(transfer) => transfer.poll(context),
             Phase::Mending(mending) => mending.poll(context),
-            Phase::Rechecking { has_begun, .. } if !*has_begun && context.running_jobs == 0 => {
-                *has_begun = true;
-                context.start(Work::Recheck);
+            Phase::Rechecking { since, has_begun, scrubs }
+                if !*has_begun && context.running_jobs == 0 =>
+            {
+                let quarantined_until = *since + context.tuning.path.quarantine;
+                if now < quarantined_until {
+                    context.wake_by(quarantined_until);
+                } else if *scrubs {
+                    *has_begun = true;
+                    context.start(Work::Recheck);
+                } else {
+                    context.start(Work::Restore(context.settings.clone().into()));
+                    self.phase = Phase::Restoring;
+                }
             }
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => {}
         }
@@ -488,14 +512,15 @@ impl Replica {
         status
     }
 
-    /// A sequencer has seen two copies of a result or a loan differ, and cannot tell which is wrong.
-    /// The fault may be in memory or in the store. So the replica stops answering, forgets what it has
-    /// in memory, scrubs its store, and replays.
+    /// A sequencer has seen this replica's results or row sets differ from a sibling's. The fault may be in memory or
+    /// in the store. So the replica stops answering, forgets what it has in memory, scrubs its store, and replays.
     fn recheck(&mut self) {
         let now = self.context.now;
-        if now >= self.next_recheck {
+        if now >= self.next_recheck
+            && matches!(self.phase, Phase::Running(_) | Phase::Rechecking { scrubs: false, .. })
+        {
             tracing::error!("replicas' results differed: checking the stored rows, and replaying");
-            self.phase = Phase::Rechecking { since: now, has_begun: false };
+            self.phase = Phase::Rechecking { since: now, has_begun: false, scrubs: true };
         }
     }
 

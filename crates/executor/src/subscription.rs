@@ -3,7 +3,7 @@
 //! A replica must go on executing when a sequencer fails, and all three sequencers of its lane cut
 //! identical slices. So the replica normally subscribes to the dispatcher in its own zone. When
 //! that one goes quiet or falls out of touch, the replica also pulls from a stand-in, until its own
-//! is back.
+//! is back. It also pulls from a leader that has [invited](crate::audience) it.
 //!
 //! Slices come in *feeds*, each of which covers a range of epochs. Feeds may overlap, repeat or go
 //! missing. The subscription cuts off what it already has, and asks the dispatcher to rewind when
@@ -19,7 +19,7 @@ use lockstep_model::{
     message::{HealthIssue, Slices, Up},
 };
 
-use crate::context::Context;
+use crate::{audience::Audience, context::Context};
 
 pub struct Subscription {
     lane: LaneId,
@@ -154,6 +154,10 @@ impl Subscription {
         self.is_checked = true;
     }
 
+    pub fn hear_invitation(&mut self, from: Zone) {
+        self.owes_pull |= from != self.home && from != self.dispatcher;
+    }
+
     pub fn has_backlog(&self) -> bool {
         !self.backlog.is_empty()
     }
@@ -174,19 +178,23 @@ impl Subscription {
         self.health_issue = health_issue;
     }
 
-    pub fn poll(&mut self, admitted: Epoch, context: &mut Context) {
+    /// Returns whether it has sent a pull.
+    pub fn poll(&mut self, admitted: Epoch, audience: &Audience, context: &mut Context) -> bool {
         let (now, tuning) = (context.now, &context.tuning.pull);
         if self.failover.poll(now, &tuning.dispatcher).is_some() {
             (self.dispatcher, self.owes_pull) = (self.dispatcher.plus(1), true);
             self.rewind[self.dispatcher.index()] = true;
             context.counters.count(Event::DispatcherChanged);
         }
-        if self.owes_pull || now >= self.keep_alive_at {
+        let pulls = self.owes_pull || now >= self.keep_alive_at;
+        if pulls {
             (self.keep_alive_at, self.owes_pull) = (now + tuning.subscription_keep_alive, false);
-            let zones = [self.home]
-                .into_iter()
-                .chain((self.dispatcher != self.home).then_some(self.dispatcher));
-            for zone in zones {
+            for zone in [0, 1, 2].map(|steps| self.home.plus(steps)) {
+                let is_invited = zone != self.home && zone != self.dispatcher;
+                // One that is behind would get its replay twice.
+                if is_invited && (!audience.has_lease(zone, now) || self.is_behind(admitted, now)) {
+                    continue;
+                }
                 let rewind = std::mem::take(&mut self.rewind[zone.index()]);
                 if rewind {
                     self.next_rewind_at = now + context.tuning.pull.rewind_interval;
@@ -195,6 +203,7 @@ impl Subscription {
                     received: self.received,
                     admitted,
                     rewind,
+                    is_invited,
                     health_issue: self.health_issue.clone(),
                     task_share_bytes: context.settings.memory.lock_bytes(),
                 };
@@ -202,5 +211,6 @@ impl Subscription {
             }
         }
         context.wake_by(self.failover.due().min(self.keep_alive_at));
+        pulls
     }
 }

@@ -57,10 +57,6 @@ impl Message {
             Message::Order(
                 Order::Epochs { .. }
                 | Order::SyncedEpochs { .. }
-                | Order::BeginStride { .. }
-                | Order::Hurry
-                | Order::EndStride
-                | Order::Rest
                 | Order::Configure(_)
                 | Order::Wishes(..),
             ) => Kind::Epochs,
@@ -71,15 +67,18 @@ impl Message {
             Message::Order(
                 Order::StatusBroadcast(_) | Order::Clock(_) | Order::Reclaims(_) | Order::Subscribe,
             )
-            | Message::Down(Down::Watermarks(_) | Down::Mirror | Down::RoundTrip(_))
+            | Message::Down(Down::Watermarks(_) | Down::RoundTrip(_))
             | Message::Down(Down::WallTime(..) | Down::Floor(..))
             | Message::Up(Up::WantFloor(_))
             | Message::Order(Order::Checkpoint { .. })
             | Message::Down(Down::WantCheckpoint(_))
             | Message::Up(Up::Checkpoint { .. } | Up::Reclaims(_))
+            | Message::Order(Order::Vouched(_) | Order::Alarm(_))
+            | Message::Down(Down::Alarm(_))
             | Message::Tokens(_) => Kind::Status,
-            Message::Down(Down::Slices(_)) => Kind::Slices,
-            Message::Up(Up::Pull { .. } | Up::Busy | Up::Wishes(_)) => Kind::Pull,
+            Message::Down(Down::Slices(_) | Down::Active(_) | Down::Vouched(_)) => Kind::Slices,
+            Message::Up(Up::Pull { .. } | Up::Busy | Up::Wishes(_) | Up::Digests(_))
+            | Message::Order(Order::Digests(..)) => Kind::Pull,
             Message::Sibling(_) => Kind::Sibling,
             Message::RowSets(_) => Kind::RowSets,
             Message::ExecResults { .. } => Kind::ExecResults,

@@ -13,6 +13,13 @@ pub struct Time {
     pub micros: u64,
 }
 
+impl Time {
+    /// No earlier than the clock's zero.
+    pub fn before(self, span: Duration) -> Time {
+        Time { micros: self.micros.saturating_sub(span.as_micros() as u64) }
+    }
+}
+
 impl Add<Duration> for Time {
     type Output = Time;
     #[inline]

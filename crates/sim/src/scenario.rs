@@ -219,7 +219,7 @@ impl Scenario {
             drains_beside_dead_peer: seed % 61 == 7,
             overhear: |_| {},
         };
-        // Followers take strides only under a steady load with little contention.
+        // Followers trail only while they have no callers of their own.
         if scenario.sends_to_leaders {
             scenario.kinds[Kind::BlindWrite] = 30 * scenario.kinds.values().sum::<u64>();
             (scenario.request_gap_us, scenario.batch_percent) = (MS, 0);

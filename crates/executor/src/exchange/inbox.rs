@@ -76,6 +76,8 @@ pub struct Inbox {
     last_used: usize,
     /// Runs of the row sets whose slices have not been admitted.
     early: BTreeMap<Epoch, Vec<u8>>,
+    /// The last epoch of which one had no room there. It will not come again unasked.
+    dropped_early: Epoch,
     shelves: Shelves,
     /// What finished users have changed in shared loans that were dropped to make room.
     remnants: Map<Holding>,
@@ -148,6 +150,7 @@ impl Inbox {
     #[inline]
     pub fn expect(&mut self, id: LoanId, from: PartitionId, pull: Pull) {
         if !self.here.contains_key(&id) && (self.shelves.is_empty() || !self.unshelve(id)) {
+            let pull = if id.epoch <= self.dropped_early { Pull::AT_ONCE } else { pull };
             let awaited = Awaited { from, pull, waiters: SmallVec::new(), offer: None };
             self.awaited.entry(id).or_insert(awaited);
         }
@@ -175,6 +178,8 @@ impl Inbox {
                     let before = run.len();
                     sent_as.append_to(run, bytes);
                     self.bytes[Pool::Open as usize] += run.len() - before;
+                } else {
+                    self.dropped_early = self.dropped_early.max(id.epoch);
                 }
                 continue;
             }

@@ -130,6 +130,7 @@ impl Exchange {
         let is_small =
             self.encoded.len() <= self.tuning.max_renewed_bytes.min(self.max_whole_bytes);
         if sent == Sent::Renewal && is_small && left_out == 0 {
+            self.digests.add_row_set(id, &self.encoded);
             self.sent_log.keep(host, id, &self.encoded, &self.tuning);
         } else {
             self.send_encoded(Leg::Loans, host, id, outgoing);
@@ -230,6 +231,7 @@ impl Exchange {
 
     #[inline]
     fn send_encoded(&mut self, leg: Leg, to: PartitionId, id: LoanId, outgoing: &mut Outgoing) {
+        self.digests.add_row_set(id, &self.encoded);
         if self.goes_whole(&self.encoded) {
             self.sent_log.keep(to, id, &self.encoded, &self.tuning);
             let runs = if leg == Leg::Loans { &mut outgoing.loans } else { &mut outgoing.returns };

@@ -24,8 +24,8 @@
 //!    one host, so a key makes one trip an epoch. The home's slice gets a `Lend`, and the host's
 //!    slice gets the transaction with a `Borrowing` that says which loan holds each key.
 //! 2. **Loan.** A `Lend` queues for its locks like any task. Once it holds them, the home sends the
-//!    rows ([`lending`]) and keeps the locks. All three replicas of the home send the same bytes,
-//!    each to the host's replica in its own pipeline (`sequencer/src/dispatch/router.rs`). A loan that
+//!    rows ([`lending`]) and keeps the locks. All three replicas of the home make the same bytes,
+//!    and the active one's reach all the host's replicas (`sequencer/src/dispatch/router.rs`). A loan that
 //!    is only read is a copy: the home unlocks at once, and there is no return.
 //! 3. **Run.** The loan waits in the host's [`inbox`] until the trade holds its own locks. The
 //!    trade reads and writes Bob's wallet in the inbox, never in the host's state, and the client
@@ -86,6 +86,7 @@
 //! - A host returns a loan once, after its last user, and a home applies the return once.
 //! - A row set is kept by its sender until the receiver's watermark covers its epoch.
 
+mod digests;
 mod inbox;
 mod lending;
 mod pools;
@@ -110,6 +111,7 @@ pub use sent_log::{Addition, SentLog};
 pub struct Exchange {
     pub inbox: Inbox,
     pub sent_log: SentLog,
+    pub digests: digests::OutputDigests,
     sent_renewals: SentRenewals,
     /// The sent log's share of memory.
     sent_log_bytes: usize,
@@ -133,6 +135,7 @@ impl Exchange {
         Exchange {
             inbox: Inbox::restore(holdings, settings.memory.inbox_bytes, tuning.pull.row_sets),
             sent_log,
+            digests: Default::default(),
             sent_renewals: SentRenewals::default(),
             sent_log_bytes: settings.memory.sent_log_bytes,
             max_whole_bytes: max_whole_bytes(settings, &tuning.executor),

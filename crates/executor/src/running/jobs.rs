@@ -178,7 +178,7 @@ impl Running {
             }
             let offer = self.donor.checkpointing() || wants_scrub || is_settled;
             let lists_keys = self.donor.needs_keys();
-            context.start(Work::Checkpoint { checkpoint, offer, lists_keys });
+            self.vouching.hold(Work::Checkpoint { checkpoint, offer, lists_keys });
         }
         context.wake_by(self.next_checkpoint);
     }

@@ -52,7 +52,15 @@ impl Running {
                 self.wall_time.hear(epoch, wall_ms, self.admitted())
             }
             Message::Down(Down::WantCheckpoint(through)) => self.asked_through = Some(through),
-            Message::Down(Down::Mirror) => self.mirrors.subscribe(from, context),
+            Message::Down(Down::Active(is_active)) => {
+                if is_active && !self.audience.has_lease(from.zone(), now) {
+                    self.subscription.hear_invitation(from.zone());
+                }
+                self.audience.hear(from, is_active, context)
+            }
+            Message::Down(Down::Vouched(epoch)) => {
+                self.vouching.vouched = self.vouching.vouched.max(epoch)
+            }
             Message::Down(Down::Forked) => {
                 return Err(Fault::Fork(format!("{from} has another history than this replica")));
             }
@@ -62,6 +70,12 @@ impl Running {
                 for RowSetRun { encoded: run, .. } in row_sets.runs() {
                     self.scheduler.receive_row_sets(&run, unasked_at);
                 }
+            }
+            Message::Relay { from, via, body, .. }
+                if matches!(*body, Relayed::ReconQuery(_) | Relayed::WantPreview { .. })
+                    && !self.is_active(now) =>
+            {
+                self.deferred.push((from, via), *body, now)
             }
             Message::Relay { from, via, body, .. } => {
                 self.receive_relayed(from, via, *body, context)
@@ -132,7 +146,13 @@ impl Running {
         }
     }
 
-    fn receive_relayed(&mut self, from: NodeId, via: Zone, body: Relayed, context: &mut Context) {
+    pub(super) fn receive_relayed(
+        &mut self,
+        from: NodeId,
+        via: Zone,
+        body: Relayed,
+        context: &mut Context,
+    ) {
         let is_sibling = context.siblings().contains(&from);
         match (body, from) {
             (Relayed::RowSets(mut reply), _) => {

@@ -13,6 +13,7 @@
 //! what is due.
 
 mod clearing;
+mod deferred;
 mod disk_room;
 mod health;
 mod held_results;
@@ -28,6 +29,7 @@ mod replay;
 mod snapshots;
 mod timers;
 mod trailing;
+mod vouching;
 mod wall_time;
 mod wishes;
 
@@ -59,11 +61,11 @@ use snapshots::Snapshots;
 use trailing::ArchivedSlices;
 
 use crate::{
+    audience::Audience,
     changes::Keeper,
     checkpoint::Restored,
     context::Context,
     job::Measurement,
-    mirrors::Mirrors,
     reads::Reads,
     recon,
     repair::{Archive, Audit, Donor, Inspection, Scrub},
@@ -75,7 +77,9 @@ use crate::{
 pub struct Running {
     pub scheduler: Scheduler,
     subscription: Subscription,
-    mirrors: Mirrors,
+    audience: Audience,
+    deferred: deferred::Deferred,
+    vouching: vouching::Vouching,
     pub pace_meter: PaceMeter,
     pub audit: Audit,
     donor: Donor,
@@ -170,7 +174,9 @@ impl Running {
                 now,
             ),
             audit: Audit::new(context.siblings(), context.tuning.executor.dispute_grace, now),
-            mirrors: Mirrors::default(),
+            audience: Audience::default(),
+            deferred: Default::default(),
+            vouching: Default::default(),
             pace_meter: PaceMeter::new(),
             donor: Donor::default(),
             scrub: Scrub::Unneeded,
@@ -217,6 +223,7 @@ impl Running {
             previews: Default::default(),
         };
         running.scheduler.state_mut().cache.at_once.store = Some(store);
+        running.scheduler.exchange_mut().digests.partial_through = running.admitted();
         running.cross_into_era(context);
         running
     }
@@ -239,6 +246,7 @@ impl Running {
             self.execute(context)?;
         }
         self.note_progress(context);
+        self.take_deferred(context);
         self.run_recon_queries(context);
         if self.is_checked() {
             self.send_results(context);
@@ -248,10 +256,14 @@ impl Running {
         reads.poll(self.source_for_reads(context.now), context);
         self.ask_for_row_sets(context);
         self.ask_for_archived_slices(context);
+        self.note_borrowing();
         self.keep_archive(context);
         self.watch(context);
         self.reclaim(context);
-        self.subscription.poll(self.admitted(), context);
+        let has_pulled = self.subscription.poll(self.admitted(), &self.audience, context);
+        if self.is_checked() {
+            self.report_digests(has_pulled, context);
+        }
 
         let hash_history = &self.scheduler.hash_history;
         while let Some((from, (epoch, theirs))) =
@@ -274,6 +286,7 @@ impl Running {
             self.tend_changes(context);
             self.snapshots.start_jobs(context);
             self.start_checkpoint(context);
+            self.store_if_vouched(context);
             self.start_measurement(context);
             self.archive.start_jobs(context);
         }
@@ -419,21 +432,22 @@ impl Running {
         let complete =
             std::mem::replace(&mut self.sent_through, self.scheduler.hash_history.complete());
         let old = self.subscription.replayed_through().filter(|&it| is_spare && complete < it);
-        let dispatcher = self.subscription.dispatcher();
+        let dispatcher = self.subscription.dispatcher().zone();
         for (leg, mut runs) in [(Leg::Loans, outgoing.loans), (Leg::Returns, outgoing.returns)] {
             if let Some(old) = old {
                 runs.retain(|_, run| replay::keep_after(old, run));
             }
             if !runs.is_empty() {
                 let runs = runs.iter().map(|(&to, run)| RowSetRun { to, encoded: Raw(run) });
-                self.mirrors.send(RowSets::of(leg, runs), dispatcher, context);
+                let row_sets = RowSets::of(leg, runs);
+                let bytes = row_sets.bytes();
+                self.audience.send(row_sets.into(), bytes, dispatcher, context);
             }
         }
         for (origin, exec_results) in exec_results {
-            context.send(
-                dispatcher,
-                Message::ExecResults { origin, pace, exec_results: exec_results.into() },
-            );
+            let bytes = exec_results.capacity();
+            let results = Message::ExecResults { origin, pace, exec_results: exec_results.into() };
+            self.audience.send(results, bytes, dispatcher, context);
         }
     }
 
@@ -453,8 +467,8 @@ impl Running {
             self.donor.forget_abandoned(context);
         } else {
             // What this turn has done must be reported even if no message follows. One usually does,
-            // within a stride.
-            context.wake_by(self.next_watch + 2 * context.tuning.path.stride);
+            // with the next batch.
+            context.wake_by(self.next_watch + 2 * context.tuning.path.trail);
         }
         if self.scheduler.unfinished() > 0 || self.subscription.is_troubled() {
             context.wake_by(self.next_watch);

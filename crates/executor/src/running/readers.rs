@@ -114,7 +114,7 @@ impl Running {
         self.may_give_data(now).then(|| Source {
             dispatcher: self.subscription.dispatcher(),
             received: self.received(),
-            is_current: self.subscription.is_current(self.admitted(), now),
+            is_current: self.subscription.is_current(self.admitted(), now) && self.is_active(now),
             scheduler: &mut self.scheduler,
         })
     }

@@ -1,6 +1,7 @@
 //! What nodes say to each other. Any message may be lost, repeated or delayed.
 
 mod consensus;
+mod digests;
 mod gates;
 mod health;
 pub mod preview;
@@ -12,6 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 pub use consensus::{Consensus, Custody, RaftKind, RaftMessage, RecoveryResponse, Registry};
+pub use digests::{Digests, OutputDigest};
 pub use gates::{Ask, Class, Flow, GateId, Grant, Hot, Pace};
 pub use health::{Claim, DiskState, HealthIssue, Payer, ReceiptUse, StuckLocks};
 pub use recon::{ReconQuery, Trip};
@@ -41,8 +43,8 @@ pub enum Message {
     Up(Up),
     /// Between the replicas of a partition.
     Sibling(Sibling),
-    /// From a replica to its dispatcher, on to the receiver's dispatcher in the same pipeline, and
-    /// from there to the receiver.
+    /// From an active replica to its lane's leader, on to the leader of the receiver's lane, and from there
+    /// to the receiver's replicas.
     RowSets(RowSets),
     /// From a replica through its dispatcher to the sequencer that has the caller: a run of
     /// [`Addressed`].
@@ -162,7 +164,7 @@ pub enum Order {
     Late {
         late_us: i32,
     },
-    /// Asks for the receiver's parts and row sets, for the length of a lease.
+    /// Asks for the receiver's parts, for the length of a lease.
     Subscribe,
     /// Between the members of a lane. `found` is the sender's usual round trip to the receiver.
     Ping {
@@ -227,21 +229,17 @@ pub enum Order {
         batch: BatchId,
         took: Duration,
     },
-    /// From the epoch leader to a lane's follower: assemble up to this epoch, and let the next ones wait.
-    BeginStride {
-        after: Epoch,
-    },
-    /// From a lane's leader to the epoch leader: one of its replicas is late, so a sibling should answer.
-    Hurry,
-    /// From the epoch leader to a lane's follower: take each epoch as it comes, until a stride begins.
-    EndStride,
-    /// From the epoch leader to a lane's leader: put off the next tick by a rest, as all lanes do.
-    Rest,
     /// From a lane's leader to the origin of a [paced](Handling::Paced) batch: the batch will never be
     /// appended, so its requests can be admitted again, or refused.
     HandedBack(BatchId),
     /// Goes with each regular status broadcast.
     Clock(Clock),
+    /// A replica's [`Up::Digests`], passed on to the other members of its lane.
+    Digests((PartitionId, Zone), Digests),
+    /// Goes with each regular status broadcast: two replicas of each of the lane's partitions agree up to here.
+    Vouched(Epoch),
+    /// A wrong row set was found this long ago, and may have spread.
+    Alarm(Duration),
 }
 
 /// A sequencer's clocks. The monotonic one bounds the pace of log time, and shows how old news can be.
@@ -373,8 +371,10 @@ pub struct Standing {
     pub is_full_of_epochs: bool,
     /// Whether it is much slower than another member of its lane.
     pub is_slow: bool,
-    /// Whether it knows of no reason why followers should not take several epochs at a time.
-    pub is_calm: bool,
+    /// Whether it exchanges row sets for its lane, as a leader does.
+    pub is_active: bool,
+    /// Whether it takes epochs and parts in batches. An active one does not, nor one with callers of its own.
+    pub trails: bool,
     /// Whether it has lately refused a flood.
     pub is_overloaded: bool,
     /// What it would add to a commit. `None` until that is measured, and while it could not lead.
@@ -394,8 +394,13 @@ pub enum Down {
     Watermarks(Vec<Watermark>),
     /// Somebody [wants](Reclaim) to drop what it keeps for the replica up to this epoch.
     WantCheckpoint(Epoch),
-    /// The sender's own replica is silent or busy. It asks for this one's row sets, for the length of a lease.
-    Mirror,
+    /// Whether the sender takes the replica's results and row sets, for the length of a lease. It comes before
+    /// each feed. From a sequencer that does not feed the replica, it is an *invitation* to pull.
+    Active(bool),
+    /// Two replicas of every partition agree on all that they have made up to this epoch.
+    Vouched(Epoch),
+    /// An [`Order::Alarm`]. A replica that was running then must replay from its checkpoint.
+    Alarm(Duration),
     /// What sequencers have measured, for the replica's [timers](crate::tuning::Tuning::following).
     RoundTrip(Duration),
     /// An epoch's wall time, which a partition without slices would not learn.
@@ -423,6 +428,8 @@ pub enum Up {
         received: Stamp,
         admitted: Epoch,
         rewind: bool,
+        /// Set if the replica has another dispatcher, and pulls here only because it was invited.
+        is_invited: bool,
         health_issue: Option<HealthIssue>,
         /// The share for tasks in the replica's budget.
         task_share_bytes: usize,
@@ -434,11 +441,16 @@ pub enum Up {
     Reclaims(Reclaims),
     /// The replica's checkpoint, or with `durable` unset the one that it is fetching.
     /// The `branch` says which history a durable one is of.
-    Checkpoint { watermark: Watermark, durable: bool, branch: Branch },
+    Checkpoint {
+        watermark: Watermark,
+        durable: bool,
+        branch: Branch,
+    },
     /// For the moves, the join or the retirement that could go on. It is repeated for as long as it is not empty.
     Wishes(crate::moves::Wishes),
     /// Asks for a [floor](crate::read), under a random ticket.
     WantFloor(u64),
+    Digests(Digests),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -450,7 +462,7 @@ pub enum Relayed {
     },
     RowSets(Resent),
     ReconQuery(ReconQuery),
-    /// A sequencer has seen two replicas differ in a result or a loan that rests on the receiver's rows.
+    /// A sequencer has seen the receiver differ from a sibling in a result or a row set.
     Suspect,
     /// From a replica of a [joining](crate::standby) partition, to one of partition 0.
     WantSeed(SeedPart),

@@ -9,9 +9,6 @@ use crate::Retention;
 pub struct PathTuning {
     /// Each lane appends once in this time, and one epoch is cut.
     pub tick: Duration,
-    /// What a calm cluster adds to each tick, if its measured round trip is below `max_resting_round_trip`.
-    pub rest: Duration,
-    pub max_resting_round_trip: Duration,
     /// How long the epoch leader waits for a busy lane that is late. The lane then misses the epoch.
     pub wait_for_lanes: Duration,
     /// The same, if the lane can then have an extra epoch.
@@ -27,18 +24,25 @@ pub struct PathTuning {
     pub max_joined_bytes: usize,
     /// A link with no frame for this long has none for a message to ride in.
     pub quiet_after: Duration,
-    /// Followers take several epochs at a time once no sequencer has been disturbed for this long.
-    pub calm_after: Duration,
-    /// The second pipeline then assembles once in this time, and the third half as often.
-    pub stride: Duration,
+    /// A replica that trails gets a batch once in this time, of the epochs that were known as long before.
+    pub trail: Duration,
 
     /// A sequencer or replica that owes something, and has said nothing for this long, is routed
     /// around.
     pub silent_after: Duration,
-    /// How long a subscription to row sets lasts. It is renewed with every status broadcast.
+    /// How long a subscription to parts lasts, and a replica stays active. Heartbeats renew both.
     pub lease: Duration,
-    /// The row sets that a new subscriber is sent at once.
+    /// The row sets and results that a node sends again when another turns to it.
     pub resend: Retention,
+    /// How long a checkpoint waits for its row sets to be vouched for: while some work waits for it, and otherwise.
+    pub pressed_wait_for_vouching: Duration,
+    pub wait_for_vouching: Duration,
+    /// After an alarm, no replica runs for this long. By then no sequencer has a row set from before it.
+    pub quarantine: Duration,
+    /// An alarm is repeated for this long, and no other is raised meanwhile.
+    pub alarm_lasts: Duration,
+    /// How long a replica that has been outvoted is the last to be made active.
+    pub distrust: Duration,
 
     pub ping_interval: Duration,
     /// A machine is slow if its latency is half as much again as another's, and this much more.
@@ -56,10 +60,9 @@ impl PathTuning {
         let tick = base.epoch_interval;
         let budget_period = tick.min(base.report_interval / 10);
         let silent_after = tick + base.round_trip * 2;
+        let trail = (base.round_trip.min(tick) * 6).min(base.report_interval * 3 / 10);
         PathTuning {
             tick,
-            rest: tick.min(base.report_interval / 20) * 3 / 10,
-            max_resting_round_trip: Duration::from_millis(1),
             wait_for_lanes: tick * 2 / 5,
             brief_wait_for_lanes: tick / 4,
             wait_for_phase: budget_period / 5,
@@ -67,11 +70,18 @@ impl PathTuning {
             spare_frames: base.limit(32, 2) as u32,
             max_joined_bytes: base.limit(64 << 10, 256),
             quiet_after: budget_period * 2,
-            calm_after: base.report_interval * 5,
-            stride: (base.round_trip.min(tick) * 8).min(base.report_interval * 2 / 5),
+            trail,
             silent_after,
             lease: base.report_interval * 7 / 2,
-            resend: Retention { max_age: silent_after * 4, max_bytes: base.limit(2 << 20, 1024) },
+            resend: Retention {
+                max_age: trail * 3 + silent_after,
+                max_bytes: base.limit(4 << 20, 1024),
+            },
+            pressed_wait_for_vouching: trail * 5,
+            wait_for_vouching: base.report_interval * 20,
+            quarantine: base.report_interval * 3 + base.round_trip * 40,
+            alarm_lasts: base.report_interval * 100,
+            distrust: base.report_interval * 6000,
             ping_interval: base.report_interval / 8,
             slow_margin: Duration::from_millis(1),
             slow_for: base.report_interval * 30,
@@ -84,8 +94,8 @@ impl PathTuning {
 pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
     require(!tuning.path.tick.is_zero(), "the epoch interval must not be zero")?;
     require(
-        tuning.path.stride < tuning.executor.stuck_after,
-        "a stride's row sets must have come before its tasks count as stuck",
+        tuning.path.trail < tuning.executor.stuck_after,
+        "a trailing replica's next batch must have come before its tasks count as stuck",
     )?;
     require(
         tuning.path.lease > 2 * tuning.sequencer.status.heartbeat_interval + base.round_trip,

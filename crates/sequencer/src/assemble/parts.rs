@@ -138,7 +138,7 @@ impl Parts {
         if first > std::mem::replace(first_missing, first) {
             pull.progressed();
         }
-        context.routes.await_from(lane, now, now, &context.tuning.path);
+        context.routes.await_from(lane, now, &context.tuning.path);
         if let Some(attempt) = pull.poll(now, &timers) {
             // Each round goes to the next of the lane and its deputies.
             let last = holders.clone().position(|it| it == self.supplier).unwrap_or(0);

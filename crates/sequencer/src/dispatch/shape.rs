@@ -36,7 +36,8 @@ impl Dispatcher {
                 dropped: Epoch(0),
                 subscribers: Default::default(),
                 admitted: (Epoch(0), context.now),
-                mirrored_at: None,
+                hedge: Default::default(),
+                ledger: Default::default(),
                 proxy: Default::default(),
             };
             self.partitions.insert(partition, fed);

@@ -112,15 +112,21 @@ fn sequencers_that_start_at_any_truncation_point_agree_on_the_watermarks() {
 
 /// The replica talks but cannot hear, so it never learns that its slices are gone.
 #[test]
-fn siblings_are_asked_for_row_sets_while_the_subscriber_needs_slices_that_are_gone() {
+fn a_sibling_is_invited_while_the_subscriber_needs_slices_that_are_gone() {
     let (mut dispatcher, mut context) = dispatcher_of_the_ward();
     dispatcher.restart_after(Epoch(40));
     let (received, admitted) = (Stamp { epoch: Epoch(10), ..Stamp::default() }, Epoch(10));
-    let pull =
-        Up::Pull { received, admitted, rewind: true, health_issue: None, task_share_bytes: 0 };
+    let pull = Up::Pull {
+        received,
+        admitted,
+        rewind: true,
+        is_invited: false,
+        health_issue: None,
+        task_share_bytes: 0,
+    };
     dispatcher.receive(PARTITION, Zone(0), pull, &mut context);
-    dispatcher.fed(PARTITION).mirror_if_silent(PARTITION, &mut context);
-    assert_eq!(context.counters.get(Event::Mirrored), 1);
+    dispatcher.fed(PARTITION).choose_active(PARTITION, Zone::ALL, true, &mut context);
+    assert_eq!(context.counters.get(Event::Hedged), 1);
 }
 
 /// The histories part after epoch 10, and the sequencers have since trimmed theirs to epoch 40.
@@ -143,7 +149,7 @@ fn a_replica_of_a_lost_history_is_told_so_even_when_its_epoch_has_been_trimmed()
         let mut subscriber = Subscriber::new(NodeId::Replica(PARTITION, Zone(0)));
         subscriber.pulled(record.clone().seal().stamp(), record.epoch, None, context.now);
         let (slices, head) = (SliceBuffer::after(Epoch(40)), Epoch(40));
-        subscriber.feed(&slices, &chain, head, Some(head), &mut context);
+        subscriber.feed(&slices, &chain, head, Some(head), true, &mut context);
         context.effects.messages.iter().any(|(_, message)| *message == Down::Forked.into())
     };
     assert_eq!([11, 20, 40, 50].map(lost).map(is_told), [true; 4]);
@@ -171,7 +177,7 @@ fn reply_to(received: Stamp, head: &EpochRecord, base: u64) -> Option<Down> {
     let mut subscriber = Subscriber::new(NodeId::Replica(PARTITION, Zone(0)));
     subscriber.pulled(received, received.epoch, None, context.now);
     let slices = SliceBuffer::after(Epoch(base));
-    subscriber.feed(&slices, &chain, head.epoch, Some(head.epoch), &mut context);
+    subscriber.feed(&slices, &chain, head.epoch, Some(head.epoch), true, &mut context);
     context.effects.messages.pop().map(|(_, message)| match message {
         Message::Down(down) => down,
         other => panic!("{other:?} is not for a replica"),

@@ -33,7 +33,7 @@ use lockstep_model::{
 use super::{Chain, clock_rate::ClockRate, conductor::Conductor, wall_clocks::WallClocks};
 use crate::{
     context::Context,
-    path::{Announcement, Pacer, Urgency},
+    path::{Pacer, Urgency},
 };
 
 const FIRST_HORIZON: LogTime = LogTime { millis: 1 };
@@ -73,7 +73,6 @@ struct LeaderState {
     /// If there is a horizon of receipts, its first epoch is no later than this.
     horizon_since: LogTime,
     announced: u64,
-    announced_at: Time,
     conductor: Conductor,
     /// That of the configuration of `last`, which the chain has only once it is committed.
     lane_stage: Option<LaneStage>,
@@ -265,7 +264,6 @@ impl EpochMember {
             cut_at: Time::default(),
             clock: context.now,
             announced: log.base().index,
-            announced_at: Time::default(),
             conductor: Conductor::default(),
         }
     }
@@ -418,14 +416,7 @@ impl EpochMember {
         assert!(record.follows(last), "the epoch log would move back, from {last:?} to {record:?}");
         context.counters.count(Event::EpochCut);
         leader_state.conductor.ordered(&record, context);
-        let is_calm = context.routes.calm_rank().is_some();
-        if is_calm
-            && context.measured_round_trip < context.tuning.path.max_resting_round_trip
-            && self.pacer.take_rest(&context.tuning.path)
-        {
-            record.lane_leaders().for_each(|to| context.hold(to, Order::Rest, Urgency::Rides));
-        }
-        self.pacer.cut(is_calm, &context.tuning.path);
+        self.pacer.cut(&context.tuning.path);
         let record = record.seal();
         self.group.propose(record.encoded().to_vec(), context);
         (leader_state.last, leader_state.cut_at, leader_state.clock) =
@@ -450,34 +441,23 @@ impl EpochMember {
         let max_announced = context.tuning.sequencer.ordering.max_announced_epochs;
         let newest = &records[records.len().saturating_sub(max_announced)..];
         let (me, now, last) = (context.me, context.now, &leader_state.last);
-        let after = newest.last().unwrap_or(chain.head()).epoch;
-        let previous = std::mem::replace(&mut leader_state.announced_at, now);
+        // All gateways must follow a new configuration at once, and it may be this era's last.
+        let is_urgent =
+            newest.iter().any(|it| it.config_change.is_some()) || chain.leader() != Some(me);
+        let batched_until = if is_urgent { now } else { now + context.tuning.path.trail / 2 };
         for node in context.topology.sequencers().filter(|&node| node != me) {
             let epochs =
                 Order::Epochs { records: newest.to_vec(), oldest: false, from_leader: true };
             // A lane's leader has usually counted the members' own reports by now.
             if chain.leader() == Some(me) && last.lane_leaders().any(|leader| leader == node) {
                 context.hold(node, epochs, Urgency::Rides);
-                continue;
+            } else {
+                context.supply(node, epochs, batched_until);
             }
-            // Even one that leaves at once is held, so that it follows the earlier ones.
-            let announcement = context.announcement_to(node, previous);
-            if let Announcement::WaitsUntil(end) = announcement {
-                context.hold(node, epochs, Urgency::By(end));
-                continue;
-            }
-            context.hold(node, epochs, Urgency::By(now));
-            if announcement == Announcement::BeginsStride {
-                context.hold(node, Order::BeginStride { after }, Urgency::By(now));
-            }
-            context.frames.complete(node);
         }
         let known = records.partition_point(|record| record.epoch < chain.head().epoch);
         let (records, oldest) = (records[known..].to_vec(), oldest && known == 0);
         context.send(context.me, Order::Epochs { records, oldest, from_leader: true });
-        if context.announcement_to(me, previous) == Announcement::BeginsStride {
-            context.send(me, Order::BeginStride { after });
-        }
     }
 
     /// Keeps the truncation point's own record, which holds the cuts that replay starts from.

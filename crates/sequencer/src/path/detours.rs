@@ -37,7 +37,7 @@ impl Detours {
         if to == context.me || self.reaches(context.me, to, context) {
             return None;
         }
-        // This pipeline's members come first, so that each pipeline keeps a path of its own.
+        // This sequencer's sources come first, since they have its rank.
         let lanes = || context.topology.all_lanes().filter(|&lane| lane != context.lane);
         let mut others = (0..Zone::ALL.len() as u32).flat_map(|steps| {
             lanes()
@@ -67,7 +67,7 @@ impl Detours {
     }
 
     /// If `to` is not heard here, its link to `from` is taken to work both ways or neither.
-    fn reaches(&self, from: NodeId, to: NodeId, context: &Context) -> bool {
+    pub fn reaches(&self, from: NodeId, to: NodeId, context: &Context) -> bool {
         let hears =
             |listener, speaker| Some(!self.cut_off_from(listener, context)?.contains(&speaker));
         hears(to, from).or_else(|| hears(from, to)).unwrap_or(false)

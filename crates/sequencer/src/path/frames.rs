@@ -90,11 +90,6 @@ impl Frames {
         self.held.entry(to).and_modify(|held| held.is_complete = true);
     }
 
-    /// Sends all that somebody waits for, because a stride has ended.
-    pub fn complete_all(&mut self) {
-        self.held.values_mut().for_each(|held| held.is_complete |= held.due.is_some());
-    }
-
     pub fn last_frame_at(&self, to: NodeId) -> Time {
         self.last_frame_at.get(&to).copied().unwrap_or_default()
     }

@@ -11,11 +11,11 @@
 //! | 2 | each member of a deputy, once it has synced | the epoch leader | the last entry that it holds |
 //! | 3 | the epoch leader, once the lanes have reported | the epoch log's members | the epoch |
 //! | 4 | each of those, once it has synced | the lanes' leaders | its durable epoch |
-//! | 5 | each sequencer | its replicas | slices |
-//! | 6 | each replica | its sequencer | loans, and the results of local transactions |
-//! | 7 | each sequencer | the other lanes | loans |
-//! | 8 | each sequencer | its replicas | loans |
-//! | 9 | each host | its sequencer | results, and returns |
+//! | 5 | each leader | its replicas | slices |
+//! | 6 | each of those | its leader | loans, and the results of local transactions |
+//! | 7 | each leader | the other leaders | loans |
+//! | 8 | each leader | its replicas | loans |
+//! | 9 | each host | its leader | results, and returns |
 //!
 //! Returns ride in the frames of the next tick. Clients send a request to the leader of the lane
 //! that feeds its host, so the result needs no further hop.
@@ -23,10 +23,10 @@
 //! - `tick` keeps the lanes in step, and decides when an epoch is cut.
 //! - `frames` holds messages back so that they share frames.
 //! - `syncs` holds writes back so that they share syncs.
-//! - `routes` sorts the sequencers into three *pipelines*, each with one member of every lane.
-//! - `strides` lets the followers' pipelines take several epochs at a time.
+//! - `trail` leaves hops 5 to 9 to the leaders. Followers feed their replicas later, in batches.
+//! - `routes` chooses the member of each other lane that supplies parts, and those that take row sets.
 //! - `detours` takes row sets and results round a cut between two sequencers.
-//! - `speed` finds the slow machines, which then neither lead nor share a pipeline with the leaders.
+//! - `speed` finds the slow machines, which then do not lead.
 //!
 //! Nothing here affects an outcome. A wrong decision costs time, and the data that it fails to
 //! deliver is [pulled](lockstep_model::Pull).
@@ -35,17 +35,17 @@ mod detours;
 mod frames;
 mod routes;
 mod speed;
-mod strides;
 mod syncs;
 mod tick;
+mod trail;
 
 pub use detours::Detours;
 pub use frames::{Frames, Urgency};
 pub use routes::Routes;
 pub use speed::Speed;
-pub use strides::{Announcement, HURRIED_RANK, Strides};
 pub use syncs::Syncs;
 pub use tick::{Pacer, Tick};
+pub use trail::{Role, Trail};
 
 #[cfg(test)]
 mod testing {

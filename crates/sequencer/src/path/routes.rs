@@ -1,10 +1,9 @@
-//! Pipelines: from which member of each other lane this sequencer takes its parts and row sets.
+//! From which member of each other lane this sequencer takes its parts, and to which it sends row sets.
 //!
-//! All three members of a lane have the same parts and the same row sets. Taking them from all three
-//! would triple the frames, so a sequencer subscribes to one, its *source* in that lane. The members
-//! of each lane are ranked: the leader first, and a slow or silent member last. A sequencer chooses
-//! the source that has its own rank. So the leaders form one pipeline, the slowest members another,
-//! and the first pipeline to finish a request gives the answer.
+//! All three members of a lane have the same parts. Taking them from all three would triple the frames, so a
+//! sequencer subscribes to one, its *source* in that lane. The members of each lane are ranked: the leader first, and
+//! a slow or silent member last. A sequencer chooses the source that has its own rank. So leaders take from leaders,
+//! and supplying the followers costs them nothing. Row sets go to the members that are [active](super::trail).
 //!
 //! The ranks come from the status broadcasts, and nobody has to agree on them. A subscription is a
 //! lease that is renewed with each broadcast, so the old source still sends for a moment after the
@@ -25,7 +24,6 @@ pub struct Routes {
     zone: Zone,
     /// By lane.
     routes: Vec<Route>,
-    calm_rank: Option<u32>,
 }
 
 struct Route {
@@ -49,29 +47,48 @@ struct Member {
 }
 
 impl Routes {
-    /// Until the first status broadcasts, each zone is a pipeline.
+    /// Until the first status broadcasts, sources are in their own zone.
     pub fn new(lane: LaneId, zone: Zone, lanes: u16, now: Time, tuning: &PathTuning) -> Routes {
         let mut members = [Member::default(); 3];
         members[zone.index()].subscribed_until = now + tuning.lease;
         let routes =
             (0..lanes).map(|_| Route { members, source: zone, awaited_since: None, led_at: now });
-        Routes { lane, zone, routes: routes.collect(), calm_rank: None }
+        Routes { lane, zone, routes: routes.collect() }
     }
 
     pub fn source(&self, lane: LaneId) -> Zone {
         self.routes[lane.index()].source
     }
 
-    /// This sequencer's rank, if every sequencer was in touch and calm when the sources were chosen.
-    pub fn calm_rank(&self) -> Option<u32> {
-        self.calm_rank
+    /// The members of `lane` that should get its row sets, among those that can be reached: each that is active, and
+    /// the best in any case.
+    pub fn takers(
+        &self,
+        lane: LaneId,
+        is_reached: impl Fn(NodeId) -> bool,
+        now: Time,
+        tuning: &StatusTuning,
+    ) -> impl Iterator<Item = NodeId> {
+        let ranked = self.routes[lane.index()].ranked(now, tuning).into_iter();
+        let reached =
+            ranked.map(move |zone| NodeId::Sequencer(lane, zone)).filter(move |&it| is_reached(it));
+        let is_active = move |node| self.standing(node, now, tuning).is_some_and(|it| it.is_active);
+        reached.enumerate().filter(move |&(rank, it)| rank == 0 || is_active(it)).map(|it| it.1)
     }
 
-    /// The same of another sequencer.
-    pub fn calm_rank_of(&self, node: NodeId, now: Time, tuning: &StatusTuning) -> Option<u32> {
-        let (Some(_), NodeId::Sequencer(lane, zone)) = (self.calm_rank, node) else { return None };
-        let rank = self.routes[lane.index()].ranked(now, tuning).iter().position(|&it| it == zone);
-        Some(rank? as u32)
+    /// Whether a sequencer has said that it takes epochs and parts in batches.
+    pub fn trails(&self, node: NodeId) -> bool {
+        let NodeId::Sequencer(lane, zone) = node else { return false };
+        self.routes[lane.index()].members[zone.index()].standing.is_some_and(|(it, _)| it.trails)
+    }
+
+    /// The zones of this sequencer's lane: its own, and then the others from the best.
+    pub fn nearest(&self, now: Time, tuning: &StatusTuning) -> [Zone; 3] {
+        let ranked = self.routes[self.lane.index()].ranked(now, tuning);
+        let mut zones = [0, 1, 2].map(|steps| self.zone.plus(steps));
+        zones[1..]
+            .sort_by_key(|zone| ranked.iter().position(|it| it == zone).unwrap_or(usize::MAX));
+        zones
     }
 
     /// The leader of `lane`, or while it has none that is in touch, its next best member.
@@ -90,7 +107,7 @@ impl Routes {
         members.filter_map(|it| it.standing(now, tuning)).any(|it| it.is_full_of_epochs)
     }
 
-    /// The members of `lane` that take this sequencer's parts and row sets.
+    /// The members of `lane` that take this sequencer's parts.
     pub fn subscribers(&self, lane: LaneId, now: Time) -> impl Iterator<Item = NodeId> + use<> {
         let members = self.routes[lane.index()].members.map(|it| now < it.subscribed_until);
         let (is_own, own_zone) = (lane == self.lane, self.zone);
@@ -141,17 +158,15 @@ impl Routes {
             >= if has_leader { tuning.overrule_leader_after } else { tuning.stand_in_after }
     }
 
-    /// Renews a subscription. Returns whether it had lapsed, so that the subscriber has a gap.
-    pub fn hear_subscription(&mut self, lane: LaneId, zone: Zone, until: Time, now: Time) -> bool {
-        let member = &mut self.routes[lane.index()].members[zone.index()];
-        std::mem::replace(&mut member.subscribed_until, until) <= now
+    pub fn hear_subscription(&mut self, lane: LaneId, zone: Zone, until: Time) {
+        self.routes[lane.index()].members[zone.index()].subscribed_until = until;
     }
 
     /// Notes that the source in `lane` owes parts or row sets, unless it has only just sent them.
-    pub fn await_from(&mut self, lane: LaneId, now: Time, owed_at: Time, tuning: &PathTuning) {
+    pub fn await_from(&mut self, lane: LaneId, now: Time, tuning: &PathTuning) {
         let route = &mut self.routes[lane.index()];
         if lane != self.lane && now - route.members[route.source.index()].heard_at > tuning.tick {
-            route.awaited_since = Some(route.awaited_since.map_or(owed_at, |it| it.min(owed_at)));
+            route.awaited_since.get_or_insert(now);
         }
     }
 
@@ -179,9 +194,6 @@ impl Routes {
                 changed.push(NodeId::Sequencer(lane, best));
             }
         }
-        let mut members = self.routes.iter().flat_map(|route| &route.members);
-        let are_calm = members.all(|it| it.standing(now, status).is_some_and(|it| it.is_calm));
-        self.calm_rank = are_calm.then_some(rank as u32);
         changed
     }
 }
@@ -240,7 +252,7 @@ mod tests {
     #[test]
     fn a_source_that_owes_and_is_silent_is_left_once_and_taken_back_when_it_speaks() {
         let (mut routes, tuning) = (routes_in(Zone(0)), tuning().path);
-        routes.await_from(OTHER, at(20_000), at(20_000), &tuning);
+        routes.await_from(OTHER, at(20_000), &tuning);
         let deadline = routes.deadline(&tuning).unwrap();
         assert_eq!(choose(&mut routes, at(20_001)), []);
         assert_eq!(choose(&mut routes, deadline), [NodeId::Sequencer(OTHER, Zone(1))]);
@@ -264,7 +276,7 @@ mod tests {
     #[test]
     fn a_source_that_is_late_but_talking_is_kept() {
         let (mut routes, tuning) = (routes_in(Zone(0)), tuning().path);
-        routes.await_from(OTHER, at(20_000), at(20_000), &tuning);
+        routes.await_from(OTHER, at(20_000), &tuning);
         routes.hear(OTHER, Zone(1), at(21_000));
         assert!(routes.deadline(&tuning).is_some(), "another member does not speak for it");
         routes.hear(OTHER, Zone(2), at(21_000));
@@ -278,11 +290,10 @@ mod tests {
     }
 
     #[test]
-    fn a_subscription_lapses_unless_it_is_renewed_and_only_a_lapse_leaves_a_gap() {
+    fn a_subscription_lapses_unless_it_is_renewed() {
         let (mut routes, start) = (routes_in(Zone(0)), at(0) + tuning().path.lease);
         let after = |millis| start + std::time::Duration::from_millis(millis);
-        assert!(routes.hear_subscription(OTHER, Zone(1), after(10), after(0)));
-        assert!(!routes.hear_subscription(OTHER, Zone(1), after(20), after(9)));
+        [10, 20].into_iter().for_each(|it| routes.hear_subscription(OTHER, Zone(1), after(it)));
         let subscribers = |now| routes.subscribers(OTHER, now).collect::<Vec<_>>();
         assert_eq!(subscribers(after(19)), [NodeId::Sequencer(OTHER, Zone(1))]);
         assert_eq!(subscribers(after(20)), []);

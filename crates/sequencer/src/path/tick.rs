@@ -7,17 +7,10 @@
 //! slower disk, thereby starts sooner.
 //!
 //! With many lanes, one is often late. The others wait for it only briefly, and it then gets an *extra* epoch as
-//! soon as it reports. In an overload all lanes are late, so extra epochs have a budget. It is larger
-//! while followers take strides, since the load is then light and only one pipeline wakes for an epoch.
-//!
-//! While epochs are small, most of their cost is fixed. So a calm cluster on a quick network, whose callers wait
-//! least, adds a *rest* to each tick that several lanes have used. All put off their next tick alike, so rests can
-//! begin and end in any tick without taking the lanes out of step.
+//! soon as it reports. In an overload all lanes are late, so extra epochs have a budget.
 //!
 //! A quiet cluster waits for no tick: a batch leaves at once if the last tick had none, and its
 //! epoch waits only for the lanes that have been busy.
-
-use std::time::Duration;
 
 use lockstep_model::{LaneId, Time, tuning::PathTuning};
 
@@ -25,7 +18,6 @@ use lockstep_model::{LaneId, Time, tuning::PathTuning};
 const CORRECTION_DIVISOR: i64 = 16;
 /// There may be one extra epoch in this many ticks, and so many can be saved up.
 const TICKS_PER_EXTRA: u64 = 6;
-const TICKS_PER_EXTRA_WHEN_CALM: u64 = 1;
 const MAX_SAVED_EXTRAS: u64 = 4;
 
 /// When a lane's leader may next append.
@@ -56,10 +48,6 @@ impl Tick {
         }
     }
 
-    pub fn rest(&mut self, tuning: &PathTuning) {
-        self.next = self.next + tuning.rest;
-    }
-
     /// Takes in the epoch leader's word that a commit came this late, or early if it is negative.
     pub fn correct(&mut self, late_us: i32) {
         let shift_us = -i64::from(late_us) / CORRECTION_DIVISOR;
@@ -69,10 +57,8 @@ impl Tick {
 
 /// Decides when the epoch leader cuts: once in each tick, as soon as every busy lane has reported.
 ///
-/// Tick `n` is centred on `n` periods after the clock's zero, and lasts half a period either way. That
-/// clock leaves out the rests.
+/// Tick `n` is centred on `n` periods after the clock's zero, and lasts half a period either way.
 pub struct Pacer {
-    rested: Duration,
     /// By lane: the last tick in which it had news, and whether it had some in the tick before too.
     reported: Vec<(u64, bool)>,
     /// When the first news came that no epoch covers.
@@ -88,19 +74,11 @@ pub struct Pacer {
 impl Pacer {
     pub fn new(lanes: usize) -> Pacer {
         let reported = vec![(0, false); lanes];
-        Pacer {
-            rested: Duration::ZERO,
-            reported,
-            first_news: None,
-            next_tick: 0,
-            owes_extra: false,
-            extras_paid_by: 0,
-        }
+        Pacer { reported, first_news: None, next_tick: 0, owes_extra: false, extras_paid_by: 0 }
     }
 
     /// Notes that a lane has committed more. If the lane is busy, returns how late it was.
     pub fn hear(&mut self, lane: LaneId, now: Time, tuning: &PathTuning) -> Option<i32> {
-        let now = self.without_rests(now);
         let is_worth_extra =
             self.affords_extra() && now + tuning.tick / 5 < centre_of(self.next_tick, tuning);
         let (tick, (last, is_busy)) = (tick_at(now, tuning), &mut self.reported[lane.index()]);
@@ -123,44 +101,25 @@ impl Pacer {
         if self.owes_extra {
             return now;
         }
-        let now = self.without_rests(now);
         let first_news = *self.first_news.get_or_insert(now);
         let tick = self.next_tick.max(tick_at(first_news, tuning));
         let centre = centre_of(tick, tuning);
         let is_awaited = |&(last, is_busy): &(u64, bool)| is_busy && last + 1 == tick;
-        let due = match self.reported.iter().any(is_awaited) {
+        match self.reported.iter().any(is_awaited) {
             true if self.affords_extra() => first_news.max(centre) + tuning.brief_wait_for_lanes,
             true => first_news.max(centre) + tuning.wait_for_lanes,
             false => Time::default() + (centre - Time::default()).saturating_sub(tuning.tick / 2),
-        };
-        due + self.rested
-    }
-
-    /// Notes that an epoch has been cut.
-    pub fn cut(&mut self, is_calm: bool, tuning: &PathTuning) {
-        let first_news = self.first_news.take();
-        if std::mem::take(&mut self.owes_extra) {
-            let ticks = if is_calm { TICKS_PER_EXTRA_WHEN_CALM } else { TICKS_PER_EXTRA };
-            self.extras_paid_by = self.extras_paid_by.max(self.next_tick) + ticks;
-        } else if let Some(first_news) = first_news {
-            self.next_tick = self.next_tick.max(tick_at(first_news, tuning)) + 1;
         }
     }
 
-    /// Call it just before [`Pacer::cut`]. Takes a rest if this is the tick's own epoch, and has all the
-    /// busy lanes. A lone caller who waits for each answer uses one lane at a time, and is not slowed.
-    pub fn take_rest(&mut self, tuning: &PathTuning) -> bool {
-        let Some(first_news) = self.first_news.filter(|_| !self.owes_extra) else { return false };
-        let tick = self.next_tick.max(tick_at(first_news, tuning));
-        let mut busy = self.reported.iter().filter(|(_, is_busy)| *is_busy).map(|&(last, _)| last);
-        let rests =
-            busy.clone().filter(|&it| it == tick).count() > 1 && busy.all(|it| it + 1 != tick);
-        self.rested += tuning.rest * u32::from(rests);
-        rests
-    }
-
-    fn without_rests(&self, now: Time) -> Time {
-        Time { micros: now.micros.saturating_sub(self.rested.as_micros() as u64) }
+    /// Notes that an epoch has been cut.
+    pub fn cut(&mut self, tuning: &PathTuning) {
+        let first_news = self.first_news.take();
+        if std::mem::take(&mut self.owes_extra) {
+            self.extras_paid_by = self.extras_paid_by.max(self.next_tick) + TICKS_PER_EXTRA;
+        } else if let Some(first_news) = first_news {
+            self.next_tick = self.next_tick.max(tick_at(first_news, tuning)) + 1;
+        }
     }
 
     fn affords_extra(&self) -> bool {
@@ -178,6 +137,8 @@ fn centre_of(tick: u64, tuning: &PathTuning) -> Time {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::path::testing::{at, tuning};
 
@@ -192,7 +153,7 @@ mod tests {
         let mut pacer = Pacer::new(2);
         for now in [at(0), at(5000)] {
             (0..2).for_each(|lane| _ = pacer.hear(LaneId(lane), now, tuning));
-            pacer.cut(false, tuning);
+            pacer.cut(tuning);
         }
         pacer
     }
@@ -221,25 +182,6 @@ mod tests {
     }
 
     #[test]
-    fn lanes_stay_in_step_as_rests_come_and_go_and_no_rest_follows_a_late_lane() {
-        let tuning = tuning().path;
-        let (mut tick, mut pacer) = (Tick::new(at(10_000)), busy_pacer(&tuning));
-        for is_calm in [true, true, false, true, false] {
-            let now = tick.next();
-            append(&mut tick, now);
-            assert_eq!([0, 1].map(|lane| pacer.hear(LaneId(lane), now, &tuning)), [Some(0); 2]);
-            assert!(pacer.due(now, &tuning) <= now);
-            if is_calm && pacer.take_rest(&tuning) {
-                tick.rest(&tuning);
-            }
-            pacer.cut(is_calm, &tuning);
-        }
-        assert_eq!(tick.next(), at(35_000) + 3 * tuning.rest);
-        pacer.hear(LaneId(0), tick.next(), &tuning);
-        assert!(!pacer.take_rest(&tuning));
-    }
-
-    #[test]
     fn a_quiet_cluster_waits_for_no_lane() {
         let (mut pacer, tuning) = (Pacer::new(2), tuning().path);
         assert_eq!(pacer.hear(LaneId(0), at(100), &tuning), None);
@@ -264,14 +206,13 @@ mod tests {
             let [centre, late] = [0, 2200].map(|micros| at(tick * 5000 + micros));
             pacer.hear(LaneId(0), centre, &tuning);
             assert!(pacer.due(centre, &tuning) < late);
-            pacer.cut(tick >= 602, &tuning);
+            pacer.cut(&tuning);
             assert_eq!(pacer.hear(LaneId(1), late, &tuning), Some(2200));
             let is_due = pacer.due(late, &tuning) <= late;
-            is_due.then(|| pacer.cut(tick >= 602, &tuning)).is_some()
+            is_due.then(|| pacer.cut(&tuning)).is_some()
         };
         let extras = Vec::from_iter((2..602).map(&mut gets_extra));
         assert_eq!(extras[..4], [true; 4]);
         assert!((100..=105).contains(&extras.into_iter().filter(|&it| it).count()));
-        assert!((602..702).filter(|&tick| gets_extra(tick)).count() > 90, "while all are calm");
     }
 }

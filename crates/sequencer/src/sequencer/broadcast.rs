@@ -27,8 +27,8 @@ impl Sequencer {
         }
         let context = &mut self.context;
         let has_news = self.standing.leads != self.lane.group.is_leader()
-            || (self.standing.is_calm
-                && !context.strides.is_calm(context.now, &context.tuning.path));
+            || self.standing.is_active != context.trail.is_active()
+            || self.standing.trails != context.trail.is_trailing();
         let watching = self.dispatcher.needs_watching() || !self.health_issues.is_empty();
         if !(regular || has_news || (watching && context.is_due(self.next_health_issue_check))) {
             return;
@@ -91,12 +91,14 @@ impl Sequencer {
         if change.is_none() && member.is_some_and(|it| it.group.is_leader()) {
             self.echoes.lead(&self.context);
         }
+        let vouched = self.dispatcher.vouched(&self.context);
         for node in self.context.topology.sequencers() {
             self.context.send(node, Order::StatusBroadcast(broadcast.clone()));
             if regular {
                 let head = change.unwrap_or(broadcast.head);
                 let clock = self.echoes.clock_for(node, head, &self.context);
                 self.context.send(node, Order::Clock(clock));
+                self.context.send(node, Order::Vouched(vouched));
             }
         }
         let context = &mut self.context;
@@ -154,7 +156,8 @@ impl Sequencer {
             stands_in: !self.stand_ins.is_empty(),
             is_full_of_epochs: self.lane.is_full_of_epochs(&self.chain, &self.context),
             is_slow: self.speed.is_slow(now),
-            is_calm: self.context.strides.is_calm(now, &tuning.path),
+            is_active: self.context.trail.is_active(),
+            trails: self.context.trail.is_trailing(),
             is_overloaded: now < self.overloaded_until,
             latency: self
                 .speed

@@ -33,7 +33,7 @@ use crate::{
     epochs::{Chain, ConfigChanges, Echoes, EpochMember, SteadyClock},
     gateway::{Flood, FloodRoom, Gates, Gateway, Leader, Outlook, Reads, Submission, SubmissionId},
     lane::Lane,
-    path::{Speed, Syncs},
+    path::{Role, Speed, Syncs},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
     stand_in::{self, StandIn},
     timers::Timers,
@@ -76,7 +76,7 @@ pub struct Sequencer {
     /// Each sequencer's share for the log, as last heard. All keep to the smallest, since one must hold
     /// whatever its leader and its wards accept.
     log_shares: BTreeMap<NodeId, usize>,
-    /// When this sequencer had last assembled the newest epoch, or when it started.
+    /// When this sequencer had last assembled the newest epoch that its role allows, or when it started.
     level_at: Time,
     /// Until then, its latency may still show a flood that it has refused.
     overloaded_until: Time,
@@ -112,7 +112,7 @@ impl Sequencer {
             dispatcher: Dispatcher::new(context.lane, &context),
             deputies,
             stand_ins: Vec::new(),
-            router: Router::default(),
+            router: Router::new(&context),
             speed: Speed::new(now),
             syncs: Syncs::default(),
             timers: Timers::default(),
@@ -359,7 +359,7 @@ impl Sequencer {
             self.give_way_if_slow();
             self.give_way_if_behind();
         }
-        self.follow_strides();
+        self.follow_trail();
         let Sequencer { context, chain, assembler, dispatcher, lane, .. } = self;
         if let Some(config) = chain.config_of(chain.head()) {
             if config.placement.version() != context.placement.version() {
@@ -410,8 +410,6 @@ impl Sequencer {
             let Assembled {
                 epoch, time, clocks_disagree, loan_counts, batches, own_batches, ..
             } = assembled;
-            let txns = batches.iter().flat_map(Batch::counts).map(u64::from).sum();
-            context.strides.note_assembled(txns, context.placement.topology(), context.now);
             self.router.plan(epoch, &loan_counts, context);
             self.gateway.revoked = assembled.revoked;
             self.reads.hear_epoch(epoch, own_batches.iter().map(|it| it.0), context);
@@ -430,9 +428,13 @@ impl Sequencer {
             dispatcher.feed(chain, assembler.done(), head, context);
         }
         dispatcher.lend_by_proxy(chain, context);
+        if head.is_some_and(|it| {
+            it == assembler.done() || context.trail.holds(assembler.done().next())
+        }) {
+            self.level_at = context.now;
+        }
         // A new watermark builds on the last one, which may be in any epoch up to the head.
         if head == Some(assembler.done()) {
-            self.level_at = context.now;
             dispatcher.release_log(lane, assembler, chain, context);
         }
         let memory = &context.settings.memory;
@@ -459,31 +461,39 @@ impl Sequencer {
         self.speed.poll(&mut self.context);
         self.broadcast();
         self.choose_sources();
-        // What this turn has learnt must end the strides at once, here and elsewhere.
-        let Context { strides, routes, now, tuning, .. } = &self.context;
-        if (self.standing.is_calm && !strides.is_calm(*now, &tuning.path))
-            || (strides.are_under_way() && routes.calm_rank().is_none())
-        {
-            self.context.wake_by(*now);
+        // What this turn has learnt may make it active.
+        if !self.context.trail.is_active() && self.needed_role() == Role::Active {
+            self.context.wake_by(self.context.now);
         }
     }
 
-    fn follow_strides(&mut self) {
-        let (context, leader) = (&mut self.context, self.lane.group.leader());
-        let (follows, head) = (leader != Some(context.me), self.chain.head());
-        if leader.is_none()
-            || (follows && self.unanswered > 0)
-            || self.router.has_contention
-            || head.config_change.is_some()
-            || !head.move_steps.is_empty()
-            || self.gateway.draining
+    fn follow_trail(&mut self) {
+        let (needed, head, context) =
+            (self.needed_role(), self.chain.head().epoch, &mut self.context);
+        context.trail.take_role(needed, context.now, &context.tuning.path);
+        if context.trail.release(head, context.now, &context.tuning.path) {
+            context.counters.add(Event::Trailed, context.trail.is_trailing().into());
+        }
+        if context.trail.released() < head {
+            context.is_chore_due(context.trail.next_release());
+        }
+    }
+
+    fn needed_role(&self) -> Role {
+        let Context { me, lane, routes, now, tuning, .. } = &self.context;
+        // A leader that cannot feed its replicas is not the first of its lane.
+        if self.lane.group.leader().is_none_or(|leader| leader == *me)
+            || routes.first(*lane, *now, &tuning.sequencer.status) == me.zone()
         {
-            context.strides.disturb(context.now);
+            Role::Active
+        } else if self.gateway.pending() + self.reads.pending() > 0
+            || !self.stand_ins.is_empty()
+            || self.dispatcher.has_stranded()
+        {
+            Role::Prompt
+        } else {
+            Role::Trailing
         }
-        if !self.health_issues.is_empty() {
-            context.strides.interrupt(context.now);
-        }
-        context.follow_strides(follows);
     }
 
     fn choose_sources(&mut self) {
@@ -495,9 +505,9 @@ impl Sequencer {
             let (path, status) = (&context.tuning.path, &context.tuning.sequencer.status);
             for source in context.routes.choose(context.now, path, status) {
                 context.counters.count(Event::SourceChanged);
-                context.strides.interrupt(context.now);
                 context.send(source, Order::Subscribe);
             }
+            self.router.choose_takers(context);
         }
     }
 

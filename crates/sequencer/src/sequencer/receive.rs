@@ -49,6 +49,18 @@ impl Sequencer {
             (Message::Up(Up::WantFloor(ticket)), _) => {
                 self.reads.want_floor(from, ticket, &mut self.gateway, now)
             }
+            (Message::Up(Up::Digests(report)), NodeId::Replica(partition, zone)) => {
+                for steps in 1..=2 {
+                    let sibling = NodeId::Sequencer(context.lane, context.me.zone().plus(steps));
+                    let urgency = Urgency::By(now + context.tuning.path.trail / 2);
+                    context.hold(
+                        sibling,
+                        Order::Digests((partition, zone), report.clone()),
+                        urgency,
+                    );
+                }
+                self.dispatcher.hear_digests((partition, zone), report, context)
+            }
             (Message::Up(message), NodeId::Replica(partition, zone)) => {
                 if let Up::Checkpoint { ref watermark, durable, branch } = message {
                     if durable && !self.chain.has_reached(watermark.through, branch) {
@@ -59,7 +71,9 @@ impl Sequencer {
                         context.send(to, Order::Checkpoint { replica, watermark, durable });
                     }
                 }
-                self.dispatcher.receive(partition, zone, message, context);
+                if self.dispatcher.receive(partition, zone, message, context) {
+                    self.router.resend_to_replica(from, partition, context);
+                }
             }
             (Message::RowSets(row_sets), _) => {
                 self.router.receive(from, row_sets, &self.dispatcher, context)
@@ -193,16 +207,15 @@ impl Sequencer {
                 let observe = |record: &_, context: &mut _| self.lane.observe(record, context);
                 self.chain.receive(leader, records, false, true, context, observe);
             }
-            (Order::BeginStride { after }, _) => context.strides.hear_begin(after),
-            (Order::EndStride, _) => context.strides.hear_end(context.now),
-            (Order::Hurry, _) => context.hurry(),
-            (Order::Rest, _) => context.tick.rest(&context.tuning.path),
+            (Order::Digests(replica, report), _) => {
+                self.dispatcher.hear_digests(replica, report, context)
+            }
+            (Order::Vouched(epoch), _) => self.dispatcher.hear_vouched(from_lane, epoch, context),
+            (Order::Alarm(age), _) => self.dispatcher.hear_alarm(context.now.before(age), false),
             (Order::Late { late_us }, _) => context.tick.correct(late_us),
             (Order::Subscribe, _) => {
-                let (now, until) = (context.now, context.now + context.tuning.path.lease);
-                if context.routes.hear_subscription(from_lane, from.zone(), until, now) {
-                    self.router.resend(from, from_lane, context);
-                }
+                let until = context.now + context.tuning.path.lease;
+                context.routes.hear_subscription(from_lane, from.zone(), until);
             }
             (Order::Ping { sent_us, found }, _) => {
                 self.speed.hear_ping(from.zone(), found, context.now);
@@ -227,7 +240,7 @@ impl Sequencer {
                     // The sequencer that passed it on has checked its branch.
                     let branch = Default::default();
                     let report = Up::Checkpoint { watermark, durable, branch };
-                    stand_in.dispatcher.receive(replica.0, replica.1, report, context)
+                    stand_in.dispatcher.receive(replica.0, replica.1, report, context);
                 } else if from_lane == lane {
                     // It is on a detour.
                     for to in Vec::from_iter(standing_in_for(lane, context)) {
@@ -250,6 +263,9 @@ impl Sequencer {
             }
             (Order::StatusBroadcast(broadcast), _) => {
                 self.chain.hear_of(from, broadcast.head, context);
+                if context.routes.trails(from) && !broadcast.standing.trails {
+                    context.frames.complete(from);
+                }
                 context.routes.hear_standing(
                     from_lane,
                     from.zone(),

@@ -114,7 +114,7 @@ impl Sale {
                 self.lags(),
                 self.uncommitted.len(),
                 std::mem::take(&mut self.longest_wait_us) / MS,
-                [Event::RowSetsWanted, Event::Mirrored].map(|it| (it, counters.get(it))),
+                [Event::RowSetsWanted, Event::Hedged].map(|it| (it, counters.get(it))),
             );
         }
     }

@@ -212,7 +212,7 @@ impl std::fmt::Display for Period {
         let [median, p99, max] = [50, 99, 100].map(|percent| self.percentile_us(percent));
         write!(f, "median {median} us, p99 {p99}, longest {max}, {uncommitted} not committed, ")?;
         write!(f, "{frames_per_tick} frames a tick")?;
-        let events = [HandedOver, Elected, Resubmitted, SourceChanged, Mirrored];
+        let events = [HandedOver, Elected, Resubmitted, SourceChanged, Hedged];
         let events = events.into_iter().chain([RowSetsWanted, PartsPulled, EpochsPulled]);
         let mut counts = events.map(|it| (it, self.count(it))).filter(|(_, count)| *count > 0);
         counts.try_for_each(|(event, count)| write!(f, ", {count} {event:?}"))
@@ -447,14 +447,15 @@ fn lateness_and_overload_do_not_multiply_a_sequencers_frames() {
         market.trade(SECOND).frames_per_tick
     };
     let healthy = frames_per_tick(Costs::REALISTIC, 10, None);
-    assert!(healthy <= 60, "{healthy} frames a tick");
+    assert!(healthy <= 20, "{healthy} frames a tick");
+    // Lateness makes a leader feed further replicas, but never more than all three of each partition.
     for (situation, frames) in [
         ("three times the load", frames_per_tick(Costs::REALISTIC, 30, None)),
         ("overloaded replicas", frames_per_tick(costs, 10, None)),
         ("late loans", frames_per_tick(Costs::REALISTIC, 10, Some(Slowness::Disk(40 * MS)))),
         ("stutter", frames_per_tick(Costs::REALISTIC, 10, Some(Slowness::Stutter(8 * MS)))),
     ] {
-        assert!(frames <= healthy * 5 / 4, "{frames} frames with {situation}, not {healthy}");
+        assert!(frames <= 32, "{frames} frames with {situation}, not {healthy}");
     }
 }
 
@@ -470,59 +471,59 @@ fn a_dead_replica_is_made_up_for_by_one_change_of_route() {
     let healthy = market.trade(SECOND);
     market.world.kill(leaders_replica(&market), FOR_GOOD);
     let repair = market.trade(SECOND);
-    assert_eq!(repair.count(Event::Mirrored), 1);
+    assert_eq!(repair.count(Event::Hedged), 1);
     assert!(repair.count(Event::RowSetsWanted) <= 10, "{repair}");
     repair.assert_as_quick_as(&healthy);
     let after = market.trade(SECOND);
-    assert_eq!([Event::Mirrored, Event::RowSetsWanted].map(|it| after.count(it)), [0, 0]);
+    assert_eq!([Event::Hedged, Event::RowSetsWanted].map(|it| after.count(it)), [0, 0]);
     after.assert_as_quick_as(&healthy);
 }
 
 #[test]
-fn followers_take_strides_only_while_no_node_is_failing() {
+fn followers_trail_and_take_over_as_quickly_as_those_that_keep_up() {
     let victims: [fn(&Market) -> NodeId; 3] = [
         leaders_replica,
         |market| market.leader(1),
         |market| NodeId::Sequencer(LaneId(1), market.leader(1).zone().plus(1)),
     ];
     for victim in victims {
-        let [plain, striding] = [false, true].map(|takes_strides| {
+        let [prompt, trailing] = [false, true].map(|trails| {
             let mut market = Market::open(Scenario { max_drift_per_mille: 1, ..scenario() });
-            // The background load also enters at followers, and so prevents strides.
-            for node in TOPOLOGY.sequencers().filter(|_| takes_strides) {
+            // The background load also enters at followers, which then take each epoch as it comes.
+            for node in TOPOLOGY.sequencers().filter(|_| trails) {
                 market.world.reserve(node, FOR_GOOD);
             }
             market.trade(SECOND);
             let healthy = market.trade(SECOND);
-            // Three followers end a stride in every eighth of 200 ticks, and three in every sixteenth.
-            let strides = healthy.count(Event::StrideEnded);
-            assert_eq!((100..125).contains(&strides), takes_strides, "{strides} strides");
+            // Six followers take a batch every 30 ms, in a turn that they take anyway.
+            let batches = healthy.count(Event::Trailed);
+            assert_eq!((170..210).contains(&batches), trails, "{batches} batches");
             let repairs = [Event::RowSetsWanted, Event::PartsPulled, Event::EpochsPulled];
             assert_eq!(repairs.map(|it| healthy.count(it)), [0; 3]);
-            assert_eq!(healthy.count(Event::SourceChanged), 0);
+            assert_eq!([Event::SourceChanged, Event::Hedged].map(|it| healthy.count(it)), [0; 2]);
             market.world.kill(victim(&market), FOR_GOOD);
             let (failing, after) = (market.trade(300 * MS), market.trade(SECOND));
-            println!("{strides} strides: {healthy}\n  while failing: {failing}");
-            assert_eq!(after.count(Event::StrideEnded), 0);
+            println!("{batches} batches: {healthy}\n  while failing: {failing}");
+            assert!(!trails || after.count(Event::Trailed) > 130, "a failure ends no trailing");
             after.assert_as_quick_as(&healthy);
             failing
         });
         // A leader takes its callers' answers with it, and these callers do not retry.
-        assert!(striding.uncommitted <= 2 * plain.uncommitted, "{striding}");
-        assert!(striding.percentile_us(99) <= plain.percentile_us(99) + 5 * MS, "{striding}");
+        assert!(trailing.uncommitted <= 2 * prompt.uncommitted, "{trailing}");
+        assert!(trailing.percentile_us(99) <= prompt.percentile_us(99) + 5 * MS, "{trailing}");
     }
 }
 
 #[test]
-fn the_second_pipeline_covers_for_a_replica_that_stalls_and_strides_go_on() {
+fn a_sibling_covers_for_a_replica_that_stalls_and_the_followers_go_on_trailing() {
     let mut market = Market { trades_per_ms: 4, ..Market::open(scenario()) };
     TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, FOR_GOOD));
     market.trade(SECOND);
     let healthy = market.trade(SECOND);
     market.world.slow_down(leaders_replica(&market), Slowness::Stutter(30 * MS), FOR_GOOD);
     let stalling = market.trade(2 * SECOND);
-    let [hurries, strides] = [Event::Hurried, Event::StrideEnded].map(|it| stalling.count(it));
-    assert!(hurries > 10 && strides > 75, "{hurries} hurries and {strides} strides");
+    let [hedges, batches] = [Event::Hedged, Event::Trailed].map(|it| stalling.count(it));
+    assert!(hedges > 0 && batches > 300, "{hedges} hedges and {batches} batches");
     assert!(stalling.percentile_us(99) <= healthy.percentile_us(99) + 7 * MS, "{stalling}");
 }
 

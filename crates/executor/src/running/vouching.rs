@@ -1,0 +1,84 @@
+//! A replica's part in finding a wrong row set: it reports its digests, and keeps a clean checkpoint to go back to.
+//!
+//! `sequencer/src/dispatch/vouching.rs` explains the protocol. A checkpoint is taken as usual, but is stored only once
+//! every row set that it rests on has been vouched for.
+//!
+//! A partition that is down, or has one replica left, vouches for nothing. So the wait is bounded: briefly if some work
+//! waits for the checkpoint, though still for longer than an alarm takes while the trailing replicas keep up.
+
+use lockstep_model::{
+    Epoch, Event, Time,
+    message::{Digests, Up},
+};
+
+use super::Running;
+use crate::{context::Context, job::Work};
+
+#[derive(Default)]
+pub struct Vouching {
+    pub vouched: Epoch,
+    /// No row set of a later epoch has been taken in.
+    borrowed_through: Epoch,
+    /// A checkpoint that waits, with its `borrowed_through`.
+    held: Option<(Work, Epoch)>,
+    reported_at: Time,
+    was_active: bool,
+}
+
+impl Vouching {
+    pub fn hold(&mut self, checkpoint: Work) {
+        self.held = Some((checkpoint, self.borrowed_through));
+    }
+}
+
+impl Running {
+    /// Call it before the archive takes this turn's row sets.
+    pub(super) fn note_borrowing(&mut self) {
+        if !self.scheduler.exchange().inbox.taken.is_empty() {
+            self.vouching.borrowed_through = self.admitted();
+        }
+    }
+
+    pub(super) fn store_if_vouched(&mut self, context: &mut Context) {
+        let Some((_, borrowed_through)) = self.vouching.held else { return };
+        let tuning = &context.tuning.path;
+        let wait = match self.checkpoint_has_time(context) {
+            true => tuning.wait_for_vouching,
+            false => tuning.pressed_wait_for_vouching,
+        };
+        let (deadline, is_vouched) =
+            (self.last_checkpoint.0 + wait, borrowed_through <= self.vouching.vouched);
+        match self.vouching.held.take_if(|_| is_vouched || context.now >= deadline) {
+            Some((checkpoint, _)) => {
+                context.counters.add(Event::StoredUnvouched, usize::from(!is_vouched));
+                self.last_checkpoint = (context.now, context.now);
+                context.start(checkpoint);
+            }
+            None => context.wake_by(deadline),
+        }
+    }
+
+    /// A report shares the frame of an acknowledgement, if one leaves in time.
+    pub(super) fn report_digests(&mut self, has_pulled: bool, context: &mut Context) {
+        let (now, period) = (context.now, context.tuning.path.trail);
+        self.vouching.was_active |= self.is_active(now);
+        let (last, has_news) =
+            (self.vouching.reported_at, !self.scheduler.exchange().digests.is_empty());
+        if (has_pulled && now >= last + period / 2) || (has_news && now >= last + 2 * period) {
+            let history = &self.scheduler.hash_history;
+            let (open, complete) =
+                (Vec::from_iter(history.sums().open().map(|it| it.0)), history.complete());
+            let by_epoch = self.scheduler.exchange_mut().digests.take_finished(open.into_iter());
+            let was_active = self.vouching.was_active;
+            context.send(
+                self.subscription.dispatcher(),
+                Up::Digests(Digests { by_epoch, complete, was_active }),
+            );
+            self.vouching.reported_at = now;
+            self.vouching.was_active &= !self.scheduler.exchange().digests.is_empty();
+        }
+        if !self.scheduler.exchange().digests.is_empty() {
+            context.wake_by(self.vouching.reported_at + 2 * period);
+        }
+    }
+}
