@@ -49,6 +49,7 @@ In such seeds the load now rests if a node has not served after 10 s. The limit 
 | `7ffeb10f` | 1,300 from 220000000 and 221000000 | 220000784, by its change log |
 | four builds of format 19, up to `2e898bf9` | 2,750 from 230000000, 231000000, 232000000 and 233000000 | 231000844 |
 | `bfea14d5`, with the narrower checks below | 2,500 from 240000000 | 240002058 |
+| `394fbd71`, with the fix for that seed | 100 from 262000000 | 262000091 |
 
 **231000844 is not fixed,** though it passes on the last build's draws. It is H70 again, and resting the load did not suffice. Its chunks of 143 bytes carry one record or one deletion each, in one stream, about 45 a second. The transfer was going on steadily when the 30 s ended.
 Such a transfer takes as long as the state is large, so the check would have to count its steps, as it does for bulk rows.
@@ -58,6 +59,10 @@ Its first round gave a whole state after 15 s. The second, meant to shorten the 
 Here each page was a row of 256 KB, which overfilled a sent log of 5 KB, so the next page waited about 250 ms for the target's checkpoint. Four took longer than the timeout of 1 s, and the source was ready for a fifth only for moments.
 A step that the source or the target reports as finished now counts as progress too. A real cluster, with 60 s, would have needed steps of 15 s. Test: `a_move_lapses_only_once_its_open_steps_have_stopped_finishing`.
 A story with slow disks was tried first. It told the two rules apart only between 65 and 70 ms a sync, so any change of the draws would have broken it.
+
+**262000091 still fails,** with and without that fix, and gives no wrong answer. The check's reader was copying a snapshot of about 16,000 bulk rows, in the smallest pages, when the faults ended.
+It took 802 more pages and most of the 30 s, with no refusal, and the fresh snapshot that is due next had got to page 225. So the check is at fault: it allows one limit for two snapshots of any size.
+It already waits for the older one separately where a backlog has stages. It should count the pages of bulk rows, as it does for moves.
 
 ## A review of the checks that allow more
 
