@@ -12,7 +12,7 @@ from typing import Any
 
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 NAP_S = 0.002
-STATUS_FIELDS = ("lane_leader", "epoch_leader", "epoch_voter", "stage_times", "load")
+STATUS_FIELDS = ("lane_leader", "epoch_leader", "epoch_voter", "stage_times", "load", "counters")
 
 
 def machine_totals() -> Counter[str]:

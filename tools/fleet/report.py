@@ -9,6 +9,13 @@ from pathlib import Path
 from typing import Any
 
 NEVER_MS = 1e9
+# The parts of the stage `epoch`, and the sequencers that time each.
+EPOCH_WAITS = {
+    "deputy": "epoch_leader",
+    "cut": "epoch_leader",
+    "commit": "epoch_leader",
+    "assembly": "lane_leader",
+}
 
 
 def percentile(values: list[float], share: float) -> float:
@@ -62,6 +69,10 @@ class Machine:
                 "replicas' cores": self.per_second("threads", "ran rep") / 1e9,
                 "replicas wait for a core": self.per_second("threads", "waited rep") / 1e9,
             }
+        for wait, role in EPOCH_WAITS.items():
+            leading = [it["sequencer"] for it in self.readings if it["sequencer"].get(role)]
+            if micros := [int(it["counters"].get(f"epoch_{wait}_us", 0)) for it in leading]:
+                figures[f"epoch: {wait}"] = statistics.mean(micros) / 1000
         return figures | (self.stage_ms() if figures.get("leads lane", 0) > 0.5 else {})
 
 

@@ -46,6 +46,8 @@ pub struct DurableRaft {
     /// By member index: this member's own [nonce](crate::learner), and the last from each other.
     pub nonces: Vec<u64>,
     pub write_times: WriteTimes,
+    /// The member index that this member names as its heir while it leads.
+    pub heir: Option<u8>,
 }
 
 /// A write that the disk has not finished.
@@ -85,6 +87,7 @@ impl DurableRaft {
             unsynced_bytes: 0,
             synced_last,
             appended_from: None,
+            heir: None,
         }
     }
 
@@ -252,6 +255,7 @@ impl DurableRaft {
         let (member, mut message) = (message.to, wire::outgoing(message, idle, roster));
         let owner = if message.kind.is_response() { self.node.raft.id } else { member };
         message.trimmed = self.node.store().base().index;
+        message.heir = self.heir;
         message.nonce = self.nonces[owner as usize - 1];
         let write_time = self.write_times.own(env.now()).max(self.disk_delay(env.now()));
         message.write_time_us = write_time.as_micros().try_into().unwrap_or(u32::MAX);

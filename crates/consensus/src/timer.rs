@@ -3,8 +3,8 @@
 //! Every transaction waits for the epoch leader, so a dead leader must be replaced within tens of
 //! milliseconds. Timeouts that short cause two problems, which Raft's random timeouts do not solve.
 //!
-//! **Split votes.** Followers time out in a fixed order, starting with the member after the last
-//! leader. Each waits a third of a timeout longer than the one before, or a round trip if that is more, so the
+//! **Split votes.** Followers time out in a fixed order, starting with the *heir* that the last leader named,
+//! or else with the member after that leader. Each waits a third of a timeout longer than the one before, or a round trip if that is more, so the
 //! first normally has its pre-votes before the second has begun.
 //!
 //! **False alarms.** Deposing a leader that is only busy makes an overload worse. So the timeout
@@ -44,6 +44,7 @@ pub struct ElectionTimer {
     group_size: usize,
     /// The member index of the last known leader.
     leader: usize,
+    heir: Option<usize>,
     /// When the leader was last heard from, unless the leader is known to be gone.
     leader_heard_at: Option<Time>,
     campaign_at: Time,
@@ -76,6 +77,7 @@ impl ElectionTimer {
             member_index,
             group_size,
             leader,
+            heir: None,
             leader_heard_at: None,
             campaign_at: now,
             awaits_votes: false,
@@ -165,12 +167,18 @@ impl ElectionTimer {
         self.tuning.heartbeat_interval * self.idle_factor()
     }
 
-    pub fn heard_from_leader(&mut self, member_index: usize, idle: bool, now: Time) {
+    pub fn heard_from_leader(
+        &mut self,
+        member_index: usize,
+        heir: Option<u8>,
+        idle: bool,
+        now: Time,
+    ) {
         if let Some(heard) = self.leader_heard_at.filter(|_| member_index == self.leader) {
             self.record_silence(now - heard, now);
         }
         (self.leader, self.idle, self.leader_heard_at) = (member_index, idle, Some(now));
-        self.awaits_votes = false;
+        (self.heir, self.awaits_votes) = (heir.map(usize::from), false);
         self.campaign_at = now + self.patience(now) + self.stagger(self.patience(now));
     }
 
@@ -205,7 +213,7 @@ impl ElectionTimer {
     }
 
     pub fn became_leader(&mut self, now: Time) {
-        (self.leader, self.leading_since) = (self.member_index, now);
+        (self.leader, self.heir, self.leading_since) = (self.member_index, None, now);
     }
 
     /// Whether a leader has led for long enough to hand over by choice.
@@ -221,9 +229,13 @@ impl ElectionTimer {
         self.backoff_ends_at = (self.backoff_ends_at.max(now) + backoff).min(max);
     }
 
-    /// How much longer this member waits than the first member after the last leader.
+    /// How much longer this member waits than the first.
     fn stagger(&self, timeout: Duration) -> Duration {
-        let place = (self.member_index + self.group_size - self.leader - 1) % self.group_size;
+        let rank = |member| {
+            let after_leader = (member + self.group_size - self.leader - 1) % self.group_size;
+            (Some(member) != self.heir, after_leader)
+        };
+        let place = (0..self.group_size).filter(|&it| rank(it) < rank(self.member_index)).count();
         self.turn(timeout) * place as u32
     }
 
@@ -248,7 +260,7 @@ mod tests {
         let mut timer = ElectionTimer::new(tuning.consensus, 1, 3, 0, now);
         for &silence_ms in [0].iter().chain(silences_ms).chain(&[5; 100]) {
             now = now + Duration::from_millis(silence_ms);
-            timer.heard_from_leader(0, false, now);
+            timer.heard_from_leader(0, None, false, now);
         }
         if is_overloaded {
             timer.note_overload(now);

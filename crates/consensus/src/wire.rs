@@ -55,6 +55,7 @@ pub fn outgoing(mut message: eraftpb::Message, idle: bool, roster: Roster) -> Ra
         idle,
         nonce: 0,
         write_time_us: 0,
+        heir: None,
         roster: Box::new(roster),
     }
 }

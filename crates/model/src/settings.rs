@@ -4,11 +4,11 @@
 
 use std::time::Duration;
 
-use crate::{Genesis, HashKey, LogTime, Memory};
+use crate::{Genesis, HashKey, LogTime, Memory, Zone};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
-    /// The tick: under load, each lane appends once in this time, and one epoch is cut.
+    /// The tick: under load, each lane appends once in this time.
     pub epoch_interval: Duration,
     /// How long after its date a dated id may run. Outcomes depend on it, so it is fixed with the cluster.
     pub request_ttl: Duration,
@@ -19,6 +19,8 @@ pub struct Settings {
     pub receipt_retention: Option<Duration>,
     /// How long the first follower in rank waits for a silent leader, on a healthy machine.
     pub election_timeout: Duration,
+    /// The callers' zone. While the zones are far apart, the lanes are led from there.
+    pub home_zone: Zone,
     /// The least round trip between two nodes that timers allow for. They follow a longer one.
     pub round_trip: Duration,
     /// How often nodes tell each other how they are.
@@ -62,6 +64,7 @@ impl Default for Settings {
             copy_lifetime: Duration::from_secs(20),
             receipt_retention: None,
             election_timeout: Duration::from_millis(40),
+            home_zone: Zone(0),
             round_trip: Duration::from_millis(5),
             report_interval: Duration::from_millis(100),
             limit_divisor: 1,

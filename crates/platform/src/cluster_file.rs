@@ -15,7 +15,7 @@ use std::{
 
 use lockstep_membership::founding::Founding;
 use lockstep_model::{
-    Allowance, LaneId, Memory, NodeId, Settings, Slot, Topology,
+    Allowance, LaneId, Memory, NodeId, Settings, Slot, Topology, Zone,
     era::{Era, MAX_LANES},
     text,
     tuning::Tuning,
@@ -53,6 +53,8 @@ pub struct ClusterFile {
 pub struct Overrides {
     pub epoch_interval_ms: Option<u64>,
     pub election_timeout_ms: Option<u64>,
+    /// See [`Settings::home_zone`].
+    pub home_zone: Option<u64>,
     /// Each node's memory budget. The default depends on the node's role.
     pub memory_mb: Option<u64>,
     /// A replica's cache of rows. It is a part of the budget, and enlarges a default budget.
@@ -351,6 +353,7 @@ impl ClusterFile {
             epoch_interval,
             replay_epochs: (default.replay_epochs as f64 * epoch_share) as u64,
             election_timeout: millis(overrides.election_timeout_ms, default.election_timeout),
+            home_zone: overrides.home_zone.map_or(default.home_zone, |it| Zone(it as u8)),
             checkpoint_interval: seconds(
                 overrides.checkpoint_interval_s,
                 default.checkpoint_interval,
@@ -379,6 +382,7 @@ impl ClusterFile {
         let overrides = &self.settings;
         within("`epoch_interval_ms`", overrides.epoch_interval_ms, 1..=1000)?;
         within("`election_timeout_ms`", overrides.election_timeout_ms, 10..=60_000)?;
+        within("`home_zone`", overrides.home_zone, 0..=2)?;
         within("`link_delay_us`", overrides.link_delay_us, 0..=Overrides::MAX_LINK_DELAY_US)?;
         within("`zone_delay_us`", overrides.zone_delay_us, 0..=Overrides::MAX_LINK_DELAY_US)?;
         overrides.check_memory(self.most_partitions())?;

@@ -4,7 +4,7 @@
 //! a slow epoch log. For a batch that holds a sampled request, the lane's leader therefore tells the
 //! gateway when the batch has committed, and how long that took.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
     Time,
@@ -28,6 +28,11 @@ impl CommitTimer {
         if batch.has_sampled_request() {
             self.taken.push(batch.id);
         }
+    }
+
+    /// How long the oldest timed batch has waited for its commit. Under load, nearly all are timed.
+    pub fn waiting(&self, now: Time) -> Duration {
+        self.uncommitted.front().map_or(Duration::ZERO, |&(_, _, taken_at)| now - taken_at)
     }
 
     /// Call it after polling the group. `committed` is `None` unless this sequencer is a leader

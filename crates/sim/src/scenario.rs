@@ -25,6 +25,8 @@ pub struct Scenario {
     pub link_us: Micros,
     /// Added to the delay of every link, as distance would.
     pub distance_us: Micros,
+    /// Added to that of every link between two zones, as if they were regions.
+    pub zone_distance_us: Micros,
     /// A larger message is lost, as is one that fits in no frame of the transport.
     pub frame_bytes: usize,
     /// The longest that a healthy disk takes to sync or read.
@@ -137,6 +139,7 @@ impl Scenario {
         let mut settings =
             Settings { disks_never_restored, ..settings(dice, kinds[Kind::Bulk] > 0) };
         // Small limits cause refusals that are no fault, so the seeds that owe service have none.
+        settings.home_zone = Zone((seed % 3) as u8);
         let owes_service = dice.percent(15);
         if owes_service {
             (settings.limit_divisor, settings.memory) = (1, Settings::default().memory);
@@ -190,6 +193,11 @@ impl Scenario {
                 .filter(|_| has_backups),
             costs: Costs::draw(dice),
             distance_us: 0,
+            zone_distance_us: if seed % 8 == 5 && !owes_service {
+                4 * MS + seed % 7 * MS
+            } else {
+                0
+            },
             link_us: dice.spread(100, 4 * MS),
             frame_bytes: 1 << 30,
             disk_us: dice.spread(100, 6 * MS),
@@ -281,6 +289,7 @@ impl Scenario {
             costs: Costs::REALISTIC,
             link_us: MS,
             distance_us: 0,
+            zone_distance_us: 0,
             frame_bytes: 1 << 30,
             disk_us: MS,
             cached_percent: 0,
@@ -341,6 +350,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
         copy_lifetime,
         receipt_retention: None,
         election_timeout,
+        home_zone: Zone(0),
         round_trip: Duration::from_millis(dice.pick(&[5, 5, 3, 10])),
         report_interval: Duration::from_millis(dice.pick(&[100, 100, 50])),
         limit_divisor: dice.pick(&[1, 1, 16, 256, 4096]),

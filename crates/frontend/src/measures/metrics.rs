@@ -77,7 +77,7 @@ const SIZES: &[(&str, &str)] = &[
 ];
 
 /// The metric, the report's size in microseconds behind it, and its help. Absent until measured.
-const TIMES: [(&str, &str, &str); 4] = [
+const TIMES: [(&str, &str, &str); 8] = [
     (
         "backup_lag_seconds",
         "backup_lag_us",
@@ -89,6 +89,18 @@ const TIMES: [(&str, &str, &str); 4] = [
         "cluster_round_trip_seconds",
         "cluster_round_trip_us",
         "The median of all sequencers' round trips, which the timers follow",
+    ),
+    (
+        "epoch_deputy_seconds",
+        "epoch_deputy_us",
+        "From a lane's commit until a deputy holds the entry",
+    ),
+    ("epoch_cut_seconds", "epoch_cut_us", "From then until the epoch leader cuts an epoch"),
+    ("epoch_commit_seconds", "epoch_commit_us", "From an epoch's cut until its commit"),
+    (
+        "epoch_assembly_seconds",
+        "epoch_assembly_us",
+        "From learning of an epoch until its slices are made",
     ),
 ];
 

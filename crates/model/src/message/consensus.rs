@@ -103,6 +103,8 @@ pub struct RaftMessage {
     pub nonce: u64,
     /// How long the sender's writes take at present.
     pub write_time_us: u32,
+    /// From a leader: the index of the member that should campaign first if the leader fails.
+    pub heir: Option<u8>,
     pub roster: Box<Roster>,
 }
 

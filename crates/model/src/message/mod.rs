@@ -381,6 +381,8 @@ pub struct Standing {
     pub latency: Option<Duration>,
     pub round_trip: Option<Duration>,
     pub sync_time: Option<Duration>,
+    /// By zone: the least that a round trip to that sibling has lately taken.
+    pub distances: [Option<Duration>; 3],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

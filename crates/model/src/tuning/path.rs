@@ -7,12 +7,12 @@ use crate::Retention;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PathTuning {
-    /// Each lane appends once in this time, and one epoch is cut.
+    /// Each lane appends once in this time.
     pub tick: Duration,
-    /// How long the epoch leader waits for a busy lane that is late. The lane then misses the epoch.
+    /// How long the epoch leader waits for a busy lane that is late. The lane then gets a later epoch.
     pub wait_for_lanes: Duration,
-    /// The same, if the lane can then have an extra epoch.
-    pub brief_wait_for_lanes: Duration,
+    /// Epochs are this far apart on average, at the least.
+    pub min_epoch_gap: Duration,
     /// How long the first message of a phase waits for the rest.
     pub wait_for_phase: Duration,
     /// The frames that a sequencer may send in a `budget_period`, for messages that belong to no
@@ -53,6 +53,10 @@ pub struct PathTuning {
     pub cost_of_leading_lasts: Duration,
     /// A leader hands over once it has been slow for this long without a break.
     pub hand_over_after: Duration,
+    /// How long a lane's batches still go through another lane after it was last found slow.
+    pub divert_for: Duration,
+    /// Zones count as regions if no round trip between two of them is shorter.
+    pub min_region_round_trip: Duration,
 }
 
 impl PathTuning {
@@ -63,8 +67,8 @@ impl PathTuning {
         let trail = (base.round_trip.min(tick) * 6).min(base.report_interval * 3 / 10);
         PathTuning {
             tick,
-            wait_for_lanes: tick * 2 / 5,
-            brief_wait_for_lanes: tick / 4,
+            wait_for_lanes: tick / 5,
+            min_epoch_gap: tick / 2,
             wait_for_phase: budget_period / 5,
             budget_period,
             spare_frames: base.limit(32, 2) as u32,
@@ -87,6 +91,8 @@ impl PathTuning {
             slow_for: base.report_interval * 30,
             cost_of_leading_lasts: base.report_interval * 600,
             hand_over_after: base.report_interval * 5,
+            divert_for: base.report_interval * 10,
+            min_region_round_trip: Duration::from_millis(8),
         }
     }
 }

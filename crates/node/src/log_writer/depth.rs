@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-/// A quicker sync is over before the next write comes, so other threads would only cost CPU.
-const MIN_OVERLAPPED_SYNC: Duration = Duration::from_millis(2);
+/// A sync counts for at most four times the average, or four times this.
+const MIN_USUAL_SYNC: Duration = Duration::from_millis(1);
 /// Each takes a thread and a descriptor.
 const MAX_SYNCS: usize = 32;
 
@@ -25,21 +25,14 @@ impl Depth {
         1 + self.extra
     }
 
-    pub fn is_disk_quick(&self) -> bool {
-        self.usual < MIN_OVERLAPPED_SYNC
-    }
-
     pub fn record(&mut self, took: Duration, was_alone: bool) {
         // One hiccup of a quick disk must not count as a slow disk.
-        let took = took.min(4 * self.usual.max(MIN_OVERLAPPED_SYNC / 2));
+        let took = took.min(4 * self.usual.max(MIN_USUAL_SYNC));
         let blend = |average: Duration| (average * 3 + took) / 4;
         self.usual = blend(self.usual);
         self.alone = if was_alone { blend(self.alone) } else { self.alone.min(self.usual) };
-        self.extra = match () {
-            () if self.is_disk_quick() => 0,
-            () if self.usual > self.alone * 3 / 2 => self.extra / 2,
-            () => (self.extra + 1).min(MAX_SYNCS - 1),
-        };
+        let is_queueing = self.usual > self.alone * 3 / 2;
+        self.extra = if is_queueing { self.extra / 2 } else { (self.extra + 1).min(MAX_SYNCS - 1) };
     }
 }
 
@@ -58,11 +51,11 @@ mod tests {
     }
 
     #[test]
-    fn syncs_overlap_only_on_a_slow_disk_that_takes_them_at_once() {
+    fn syncs_overlap_only_on_a_disk_that_takes_them_at_once() {
         let depth = &mut Depth::default();
-        assert_eq!(mean_limit(depth, |_| 300), 1);
+        assert_eq!(mean_limit(depth, |_| 300), MAX_SYNCS);
         assert_eq!(mean_limit(depth, |_| 50_000), MAX_SYNCS);
-        assert_eq!(mean_limit(depth, |_| 300), 1);
+        assert!(mean_limit(depth, |under_way| 300 * under_way) <= 2);
         assert!(mean_limit(depth, |under_way| 10_000 * under_way) <= 2);
     }
 }

@@ -1,8 +1,9 @@
 //! Group commit for a sequencer's logs: whatever is written while the disk can take no more shares the
 //! next sync. Each log's writes are reported in order, and only once they are durable.
 //!
-//! With a quick disk, one thread does it all. With a slow one, that thread hands each sync to a worker,
-//! and begins the next at once, as far as the disk's [`Depth`] allows.
+//! A write that waited behind another's sync, or behind its note, would take up to three times as long. So there
+//! are several threads, as many as the disk's [`Depth`] allows. Whichever is free takes the next step, syncs it and
+//! reports it, so no step is handed from one thread to another.
 //!
 //! The queue's bound is the core's own, which takes no more entries while too many wait here, or
 //! while one has waited too long.
@@ -12,17 +13,14 @@ mod depth;
 use std::{
     collections::VecDeque,
     mem,
-    sync::{
-        Arc,
-        mpsc::{self, Receiver, Sender},
-    },
+    sync::{Arc, Condvar, Mutex, MutexGuard},
     thread::JoinHandle,
     time::{Duration, Instant},
 };
 
 use lockstep_model::store::{Fault, LogId, LogWrite};
 use lockstep_platform::{reactor::Inbox, threads};
-use lockstep_storage::{DetachedStep, Finished, LogStore, Progress, Step};
+use lockstep_storage::{DetachedStep, LogStore, Progress};
 
 use self::depth::Depth;
 
@@ -30,10 +28,7 @@ use self::depth::Depth;
 const GROUP_BYTES: usize = 16 << 20;
 
 /// Dropping it finishes the writes, and closes the store.
-pub struct LogWriter {
-    events: Sender<Event>,
-    thread: Option<JoinHandle<()>>,
-}
+pub struct LogWriter(Arc<Shared>);
 
 /// Writes that have become durable.
 pub struct Synced {
@@ -44,157 +39,152 @@ pub struct Synced {
     pub took: Duration,
 }
 
-enum Event {
-    Write(Vec<LogWrite>),
-    Finished { worker: usize, step: Finished, took: Duration },
-    Close,
+struct Shared {
+    /// Is held while a record is encoded, so the event loop never takes it. Lock it before `work`.
+    store: Mutex<LogStore>,
+    work: Mutex<Work>,
+    has_work: Condvar,
+    synced: Arc<Inbox<Result<Synced, Fault>>>,
 }
 
-struct Writer {
-    store: LogStore,
-    queue: VecDeque<Vec<LogWrite>>,
+#[derive(Default)]
+struct Work {
+    writes: VecDeque<Vec<LogWrite>>,
+    notes: VecDeque<DetachedStep>,
     depth: Depth,
-    workers: Vec<Sender<DetachedStep>>,
-    idle_workers: Vec<usize>,
+    under_way: usize,
     /// Whether the step that is under way has been the only one since it began.
     is_alone: bool,
-    events: Sender<Event>,
-    synced: Arc<Inbox<Result<Synced, Fault>>>,
+    threads: Vec<JoinHandle<()>>,
+    is_closed: bool,
+    has_failed: bool,
 }
 
 impl LogWriter {
     pub fn start(store: LogStore, synced: Arc<Inbox<Result<Synced, Fault>>>) -> LogWriter {
-        // Unlike crossbeam's, this channel does not spin and yield before each sleep.
-        let (events, inbox) = mpsc::channel();
-        let (queue, depth, workers, idle_workers, is_alone) = Default::default();
-        let mut writer = Writer {
-            store,
-            queue,
-            depth,
-            workers,
-            idle_workers,
-            is_alone,
-            events: events.clone(),
-            synced,
-        };
-        let thread = threads::spawn("log", move || {
-            if let Err(fault) = writer.run(&inbox) {
-                writer.synced.post(Err(fault));
-                writer.await_workers(&inbox);
-            }
-        });
-        LogWriter { events, thread: Some(thread) }
+        let (work, has_work) = Default::default();
+        let shared = Arc::new(Shared { store: Mutex::new(store), work, has_work, synced });
+        shared.add_thread(&mut lock(&shared.work));
+        LogWriter(shared)
     }
 
     /// After a fault has been reported, this does nothing.
     pub fn write(&self, writes: &mut Vec<LogWrite>) {
-        if !writes.is_empty() {
-            _ = self.events.send(Event::Write(mem::take(writes)));
+        if writes.is_empty() {
+            return;
+        }
+        let (writes, mut work) = (mem::take(writes), lock(&self.0.work));
+        if !work.has_failed {
+            work.writes.push_back(writes);
+        }
+        let may_begin = work.may_begin();
+        drop(work);
+        if may_begin {
+            self.0.has_work.notify_one();
         }
     }
 }
 
 impl Drop for LogWriter {
     fn drop(&mut self) {
-        _ = self.events.send(Event::Close);
-        _ = self.thread.take().map(JoinHandle::join);
+        lock(&self.0.work).is_closed = true;
+        self.0.has_work.notify_all();
+        // Nothing may touch the files once the store is closed.
+        let next_thread = || lock(&self.0.work).threads.pop();
+        while let Some(thread) = next_thread() {
+            _ = thread.join();
+        }
     }
 }
 
-impl Writer {
-    fn run(&mut self, inbox: &Receiver<Event>) -> Result<(), Fault> {
-        let mut is_closed = false;
-        while !(is_closed && self.queue.is_empty() && self.under_way() == 0) {
-            let first = (!self.may_begin()?).then(|| inbox.recv().expect("it holds a sender"));
-            for event in first.into_iter().chain(inbox.try_iter()) {
-                match event {
-                    Event::Write(writes) => self.queue.push_back(writes),
-                    Event::Finished { worker, step, took } => {
-                        self.idle_workers.push(worker);
-                        self.depth.record(took, self.is_alone);
-                        let mut progress = Progress::default();
-                        self.store.finish(step, &mut progress)?;
-                        mem::take(&mut progress.steps).into_iter().for_each(|it| self.hand_out(it));
-                        self.report(progress, took);
-                    }
-                    Event::Close => is_closed = true,
-                }
-            }
-            if self.may_begin()? {
-                self.begin()?;
-            }
-        }
-        Ok(())
+impl Work {
+    fn may_begin(&self) -> bool {
+        !self.writes.is_empty() && self.under_way < self.depth.limit()
     }
 
-    fn under_way(&self) -> usize {
-        self.workers.len() - self.idle_workers.len()
-    }
-
-    fn may_begin(&mut self) -> Result<bool, Fault> {
-        Ok(!self.queue.is_empty()
-            && self.under_way() < self.depth.limit()
-            && self.store.has_room()?)
-    }
-
-    fn begin(&mut self) -> Result<(), Fault> {
+    fn take_group(&mut self) -> Vec<LogWrite> {
         let (mut group, mut bytes) = (Vec::new(), 0);
         while bytes < GROUP_BYTES
-            && let Some(more) = self.queue.pop_front()
+            && let Some(more) = self.writes.pop_front()
         {
             bytes += entry_bytes(&more);
             group.extend(more);
         }
-        let step = self.store.begin(group)?;
-        if !self.depth.is_disk_quick() || self.under_way() > 0 {
-            self.hand_out(step);
-            return Ok(());
-        }
-        let (mut progress, mut total) = (Progress::default(), Duration::ZERO);
-        progress.steps.push(step);
-        while let Some(step) = progress.steps.pop() {
+        group
+    }
+}
+
+impl Shared {
+    fn add_thread(self: &Arc<Self>, work: &mut Work) {
+        let shared = self.clone();
+        work.threads.push(threads::spawn("log", move || {
+            if let Err(fault) = shared.run() {
+                let mut work = lock(&shared.work);
+                if !mem::replace(&mut work.has_failed, true) {
+                    shared.synced.post(Err(fault));
+                }
+            }
+        }));
+    }
+
+    fn run(self: &Arc<Self>) -> Result<(), Fault> {
+        while let Some(step) = self.next_step()? {
             let started = Instant::now();
-            let finished = self.store.run(&step);
+            let finished = step.run();
             let took = started.elapsed();
-            self.depth.record(took, true);
-            total += took;
-            self.store.finish(finished, &mut progress)?;
+            // Reports are posted under this lock, and so in order.
+            let (mut store, mut progress) = (lock(&self.store), Progress::default());
+            store.finish(finished, &mut progress)?;
+            let Progress { logs, writes, steps } = progress;
+            if !logs.is_empty() || writes > 0 {
+                self.synced.post(Ok(Synced { logs, writes, took }));
+            }
+            let work = &mut *lock(&self.work);
+            work.notes.extend(steps.into_iter().map(|step| store.detach(step)));
+            work.depth.record(took, work.is_alone);
+            work.under_way -= 1;
         }
-        self.report(progress, total);
         Ok(())
     }
 
-    fn hand_out(&mut self, step: Step) {
-        self.is_alone = self.under_way() == 0;
-        let worker = self.idle_workers.pop().unwrap_or_else(|| self.add_worker());
-        self.workers[worker].send(self.store.detach(step)).expect("it outlives its sender");
-    }
-
-    fn add_worker(&mut self) -> usize {
-        let (sender, steps) = mpsc::channel::<DetachedStep>();
-        let (worker, events) = (self.workers.len(), self.events.clone());
-        self.workers.push(sender);
-        threads::spawn("log-sync", move || {
-            for step in steps {
-                let started = Instant::now();
-                let step = step.run();
-                _ = events.send(Event::Finished { worker, step, took: started.elapsed() });
+    /// Waits for a step to run. A thread that leaves work behind has a step under way, and so comes back for it.
+    fn next_step(self: &Arc<Self>) -> Result<Option<DetachedStep>, Fault> {
+        loop {
+            let mut store = lock(&self.store);
+            let has_room = store.has_room()?;
+            let mut work = lock(&self.work);
+            let note = work.notes.pop_front();
+            if note.is_none() && !(has_room && work.may_begin()) {
+                drop(store);
+                if work.is_closed {
+                    return Ok(None);
+                }
+                drop(self.has_work.wait(work));
+                continue;
             }
-        });
-        worker
-    }
-
-    fn report(&self, Progress { logs, writes, .. }: Progress, took: Duration) {
-        if !logs.is_empty() || writes > 0 {
-            self.synced.post(Ok(Synced { logs, writes, took }));
+            let group = if note.is_none() { work.take_group() } else { Vec::new() };
+            (work.is_alone, work.under_way) = (work.under_way == 0, work.under_way + 1);
+            let wants_help = !work.notes.is_empty() || work.may_begin();
+            // The event loop must find a thread ready for its next write.
+            let wanted =
+                work.under_way + usize::from(wants_help || work.under_way < work.depth.limit());
+            if work.threads.len() < wanted && !work.is_closed {
+                self.add_thread(&mut work);
+            }
+            drop(work);
+            if wants_help {
+                self.has_work.notify_one();
+            }
+            return match note {
+                Some(note) => Ok(Some(note)),
+                None => store.begin(group).map(|step| Some(store.detach(step))),
+            };
         }
     }
+}
 
-    /// Nothing may touch the files once the store is closed.
-    fn await_workers(&mut self, inbox: &Receiver<Event>) {
-        let finished = inbox.iter().filter(|event| matches!(event, Event::Finished { .. }));
-        finished.take(self.under_way()).for_each(drop);
-    }
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
 }
 
 fn entry_bytes(writes: &[LogWrite]) -> usize {

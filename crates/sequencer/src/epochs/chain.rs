@@ -22,6 +22,7 @@ use crate::context::Context;
 /// A sequencer is out of touch once the next epoch is this much overdue.
 const MAX_EPOCH_DELAY: Duration = Duration::from_millis(400);
 const REPLY_EPOCHS: usize = 2048;
+const TIMED_EPOCHS: usize = 64;
 
 pub struct Chain {
     /// Consecutive, and never empty.
@@ -36,6 +37,8 @@ pub struct Chain {
     /// When the head last moved up to that, or the leader said that it was still the newest.
     current_at: Option<Time>,
     out_of_touch_after: Duration,
+    /// When each of the last few records came, newest first.
+    learnt_at: VecDeque<Time>,
     /// The requests for missing records. Each goes to the peer that has just shown that it has them.
     pull: Pull,
     members: Vec<NodeId>,
@@ -61,6 +64,7 @@ impl Chain {
             records: VecDeque::from([(genesis.seal(), context.settings.genesis.stamp())]),
             leader: None,
             current_at: None,
+            learnt_at: VecDeque::new(),
             // An epoch may be cut at either end of its tick.
             out_of_touch_after: context.settings.idle_epoch_interval()
                 + context.tuning.path.tick
@@ -146,6 +150,11 @@ impl Chain {
         stamp.epoch <= self.head().epoch && self.contradicts(stamp) != Some(true)
     }
 
+    /// When this sequencer learnt of a recent epoch.
+    pub fn learnt_at(&self, epoch: Epoch) -> Option<Time> {
+        self.learnt_at.get((self.head().epoch.0 - epoch.0) as usize).copied()
+    }
+
     pub fn leader(&self) -> Option<NodeId> {
         self.leader
     }
@@ -219,6 +228,8 @@ impl Chain {
                     self.configs.insert(config.version, (config.clone(), record.epoch));
                 }
                 self.records.push_back((record, stamp));
+                self.learnt_at.truncate(TIMED_EPOCHS - 1);
+                self.learnt_at.push_front(context.now);
             }
         }
         let (head, truncation_point) = (self.head().epoch, self.head().truncation_point);

@@ -18,7 +18,7 @@
 //! truncation point never passes what some lane still needs. The records from the truncation point on
 //! hold the value of every configuration that they name.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use lockstep_consensus::{Group, Learner, generation_of};
 use lockstep_model::{
@@ -45,6 +45,8 @@ pub struct EpochMember {
     committed: Vec<Cut>,
     held: Vec<EntryId>,
     cuts: Vec<Cut>,
+    /// By lane: since when `committed` has been ahead of `cuts`.
+    unheld_since: Vec<Option<Time>>,
     learners: Vec<Learner<EntryId>>,
     pacer: Pacer,
     /// The last entry that the lanes' leaders were told is synced.
@@ -73,6 +75,8 @@ struct LeaderState {
     /// If there is a horizon of receipts, its first epoch is no later than this.
     horizon_since: LogTime,
     announced: u64,
+    /// The epochs of this term that have not been announced, and when each was cut.
+    uncommitted: VecDeque<(Epoch, Time)>,
     conductor: Conductor,
     /// That of the configuration of `last`, which the chain has only once it is committed.
     lane_stage: Option<LaneStage>,
@@ -90,6 +94,7 @@ impl EpochMember {
             committed: vec![Cut::default(); lanes],
             held: vec![EntryId::default(); lanes],
             cuts: vec![Cut::default(); lanes],
+            unheld_since: vec![None; lanes],
             learners: vec![Learner::new(Zone::ALL.len()); lanes],
             pacer: Pacer::new(lanes),
             reported: EntryId::default(),
@@ -132,6 +137,7 @@ impl EpochMember {
         let best = &mut self.committed[lane.index()];
         if cut.entry.rank() > best.entry.rank() {
             *best = cut;
+            self.unheld_since[lane.index()].get_or_insert(context.now);
         }
         if let Some(leader) = self.group.leader().filter(|&leader| forward && leader != context.me)
         {
@@ -166,9 +172,12 @@ impl EpochMember {
                 continue;
             }
             self.cuts[lane.index()] = cut;
-            if self.group.is_leader()
-                && let Some(late_us) = self.pacer.hear(lane, context.now, &context.tuning.path)
-            {
+            let unheld_since = self.unheld_since[lane.index()].take().unwrap_or(context.now);
+            if !self.group.is_leader() {
+                continue;
+            }
+            context.epoch_waits.deputy.add(context.now - unheld_since);
+            if let Some(late_us) = self.pacer.hear(lane, context.now, &context.tuning.path) {
                 let to = NodeId::Sequencer(lane, cut.leader);
                 context.hold(to, Order::Late { late_us }, Urgency::Rides);
             }
@@ -264,6 +273,7 @@ impl EpochMember {
             cut_at: Time::default(),
             clock: context.now,
             announced: log.base().index,
+            uncommitted: VecDeque::new(),
             conductor: Conductor::default(),
         }
     }
@@ -416,7 +426,8 @@ impl EpochMember {
         assert!(record.follows(last), "the epoch log would move back, from {last:?} to {record:?}");
         context.counters.count(Event::EpochCut);
         leader_state.conductor.ordered(&record, context);
-        self.pacer.cut(&context.tuning.path);
+        self.pacer.cut(now, &context.tuning.path).for_each(|it| context.epoch_waits.cut.add(it));
+        leader_state.uncommitted.push_back((record.epoch, now));
         let record = record.seal();
         self.group.propose(record.encoded().to_vec(), context);
         (leader_state.last, leader_state.cut_at, leader_state.clock) =
@@ -437,6 +448,14 @@ impl EpochMember {
         let records: Vec<_> = new.filter_map(|(_, entry)| SealedRecord::of(entry)).collect();
         let oldest = leader_state.announced <= log.base().index;
         leader_state.announced = committed.index;
+        let is_committed = |(epoch, _): &mut _| records.last().is_some_and(|it| *epoch <= it.epoch);
+        while let Some((_, cut_at)) = leader_state.uncommitted.pop_front_if(is_committed) {
+            let (took, tuning) = (context.now - cut_at, &context.tuning);
+            context.epoch_waits.commit.add(took);
+            // Slow commits would otherwise use up the window in a burst, and leave a long gap after it.
+            let window = tuning.sequencer.ordering.max_uncommitted_epochs as u32 * 3 / 4;
+            self.pacer.gap = (took / window).min(2 * tuning.path.tick);
+        }
 
         let max_announced = context.tuning.sequencer.ordering.max_announced_epochs;
         let newest = &records[records.len().saturating_sub(max_announced)..];

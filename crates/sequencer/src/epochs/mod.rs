@@ -15,6 +15,7 @@ mod config_changes;
 mod echoes;
 mod epoch_member;
 mod steady_clock;
+mod waits;
 mod wall_clocks;
 
 pub use chain::Chain;
@@ -22,4 +23,5 @@ pub use config_changes::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer, ConfigChanges};
 pub use echoes::Echoes;
 pub use epoch_member::EpochMember;
 pub use steady_clock::SteadyClock;
+pub use waits::EpochWaits;
 pub use wall_clocks::TOLERANCE_MS;

@@ -27,12 +27,16 @@
 //! - `routes` chooses the member of each other lane that supplies parts, and those that take row sets.
 //! - `detours` takes row sets and results round a cut between two sequencers.
 //! - `speed` finds the slow machines, which then do not lead.
+//! - `diversion` sends the batches of a lane with a slow majority through another lane.
+//! - `regions` places the leaders when the zones are far apart.
 //!
 //! Nothing here affects an outcome. A wrong decision costs time, and the data that it fails to
 //! deliver is [pulled](lockstep_model::Pull).
 
 mod detours;
+mod diversion;
 mod frames;
+mod regions;
 mod routes;
 mod speed;
 mod syncs;
@@ -40,9 +44,11 @@ mod tick;
 mod trail;
 
 pub use detours::Detours;
+pub use diversion::Diversion;
 pub use frames::{Frames, Urgency};
+pub use regions::Regions;
 pub use routes::Routes;
-pub use speed::Speed;
+pub use speed::{Rival, Speed};
 pub use syncs::Syncs;
 pub use tick::{Pacer, Tick};
 pub use trail::{Role, Trail};

@@ -6,8 +6,11 @@
 //! a commit: the round trip to it, and one sync of its log. Both are upper quartiles of recent
 //! samples, so a single short pause does not count.
 //!
-//! A machine cannot time its own stalls, so its siblings ping it and tell it what they found. The
-//! better of their two figures counts, because a sibling with a slow network finds everyone slow.
+//! Its siblings ping it and tell it what they found. The better of their two figures counts, because a
+//! sibling with a slow network finds everyone slow.
+//!
+//! A ping times both ends, so it cannot tell the best machine from the second best, and a quartile hides
+//! stalls that are rare. So the latency also counts how late the sequencer wakes from its own timers.
 //!
 //! A ping wakes two machines, so pings are sparse for as long as nothing changes.
 //!
@@ -30,6 +33,11 @@ use crate::context::Context;
 /// How many samples count. A stall hits only some pings, and those by chance, so it takes more of them.
 const SYNCS: usize = 32;
 const PINGS: usize = 128;
+const WAKE_UPS: u32 = 256;
+/// About so many threads of its lane's leader must wake for a request, one after another.
+const WAKE_UPS_PER_REQUEST: u32 = 10;
+/// A longer stall counts only for this much, since one pause says little of the next.
+const MAX_OVERSLEEP: Duration = Duration::from_millis(10);
 /// A change is looked for in this many of the newest samples.
 const NEWEST_PINGS: usize = 8;
 /// Sparse pings are this many times further apart.
@@ -42,6 +50,9 @@ pub struct Speed {
     round_trips: [Samples<PINGS>; 3],
     found: [Option<(Duration, Time)>; 3],
     syncs: Samples<SYNCS>,
+    synced_at: Time,
+    /// The mean time by which the event loop wakes late, and of how many samples.
+    oversleep: (Duration, u32),
     /// This sequencer's latency at each of the last pings.
     latencies: Samples<PINGS>,
     next_ping: Time,
@@ -58,6 +69,21 @@ pub struct Speed {
     cost_of_leading: (f32, Time),
     /// Since when that log's leader has not been slow, counting from when the cost was measured.
     leader_quick_since: Time,
+}
+
+/// The quickest other member of a group, with what its latency and this sequencer's count for there.
+#[derive(Clone, Copy)]
+pub struct Rival {
+    pub node: NodeId,
+    pub theirs: Duration,
+    pub mine: Duration,
+}
+
+impl Rival {
+    /// Whether a member with the latency `other` is enough quicker to be worth a change of leader.
+    pub fn is_worth_it_at(&self, other: Duration, tuning: &PathTuning) -> bool {
+        is_much_slower(self.mine, other, tuning)
+    }
 }
 
 #[derive(Default)]
@@ -97,7 +123,7 @@ fn sample_window(tuning: &PathTuning) -> Duration {
     tuning.ping_interval * PINGS as u32
 }
 
-fn is_much_slower(latency: Duration, than: Duration, tuning: &PathTuning) -> bool {
+pub fn is_much_slower(latency: Duration, than: Duration, tuning: &PathTuning) -> bool {
     latency > than * 3 / 2 + tuning.slow_margin
 }
 
@@ -108,6 +134,8 @@ impl Speed {
             round_trips,
             found,
             syncs,
+            synced_at: now,
+            oversleep: Default::default(),
             latencies,
             next_ping: now,
             changed_at: now,
@@ -127,7 +155,8 @@ impl Speed {
     }
 
     pub fn latency(&self, now: Time, tuning: &PathTuning) -> Option<Duration> {
-        Some(self.round_trip(now, tuning)? + self.syncs.upper_quartile()?)
+        let stalls = self.oversleep.0 * WAKE_UPS_PER_REQUEST;
+        Some(self.round_trip(now, tuning)? + self.syncs.upper_quartile()? + stalls)
     }
 
     /// The latency that others compare theirs with. It is the worst of late, so that a noisy machine
@@ -198,16 +227,15 @@ impl Speed {
     pub fn successor(
         &mut self,
         log: LogId,
-        rival: Option<(Duration, NodeId)>,
+        rival: Option<Rival>,
         is_overloaded: bool,
         now: Time,
         tuning: &PathTuning,
-    ) -> Option<NodeId> {
-        let rival = rival.filter(|&(latency, _)| self.is_outrun_by(latency, now, tuning));
+    ) -> Option<Rival> {
+        let rival = rival.filter(|it| it.is_worth_it_at(it.theirs, tuning));
         // A narrow lead can be the luck of one set of samples, which lingers until all are new. So
         // it must outlast a second set.
-        let is_clear =
-            rival.is_some_and(|(latency, _)| self.is_outrun_by(2 * latency, now, tuning));
+        let is_clear = rival.is_some_and(|it| it.is_worth_it_at(2 * it.theirs, tuning));
         let patience = match is_clear {
             // An overload shows in one machine's samples sooner than in the others'.
             true if is_overloaded => sample_window(tuning),
@@ -216,7 +244,7 @@ impl Speed {
         };
         let since = &mut self.outrun_since[log as usize];
         *since = rival.map(|_| since.unwrap_or(now));
-        (now - (*since)? >= patience).then_some(rival?.1)
+        (now - (*since)? >= patience).then_some(rival?)
     }
 
     /// Starts the wait for a [successor](Speed::successor) afresh.
@@ -230,13 +258,30 @@ impl Speed {
         }
     }
 
-    /// Notes how long a write of the lane's log took to sync. All three members make the same writes.
-    pub fn synced(&mut self, took: Duration) {
+    /// Notes how long a write of a lane's entries took to sync. All three members make the same writes.
+    pub fn synced(&mut self, took: Duration, now: Time) {
         self.syncs.add(took);
+        self.synced_at = now;
+    }
+
+    /// Notes that the event loop slept until a deadline, and woke this much later.
+    pub fn overslept(&mut self, late: Duration) {
+        let (mean, count) = self.oversleep;
+        let count = (count + 1).min(WAKE_UPS);
+        self.oversleep = ((mean * (count - 1) + late.min(MAX_OVERSLEEP)) / count, count);
+    }
+
+    pub fn lacks_syncs(&self, now: Time, tuning: &PathTuning) -> bool {
+        now - self.synced_at > 2 * tuning.tick
     }
 
     pub fn sync_time(&self) -> Option<Duration> {
         self.syncs.upper_quartile()
+    }
+
+    /// By zone: the least recent round trip. A sibling that was paused answers late, which says nothing of its distance.
+    pub fn distances(&self) -> [Option<Duration>; 3] {
+        self.round_trips.each_ref().map(|samples| samples.0.iter().min().copied())
     }
 
     pub fn hear_ping(&mut self, from: Zone, found: Option<Duration>, now: Time) {
@@ -262,9 +307,8 @@ impl Speed {
             (0..factor).for_each(|_| self.latencies.add(latency));
             self.measure_cost_of_leading(latency, now, tuning);
         }
-        // A sibling that was paused answers late, which says nothing of its distance.
-        let distances = self.round_trips.iter().filter_map(|samples| samples.0.iter().min());
-        context.furthest_round_trip = distances.max().copied().unwrap_or_default();
+        context.furthest_round_trip =
+            self.distances().into_iter().flatten().max().unwrap_or_default();
         // A regular interval could meet the same phase of the tick every time.
         self.next_ping =
             now + (tuning.ping_interval * factor).mul_f64(0.75 + context.random.f64() / 2.0);
@@ -290,7 +334,7 @@ mod tests {
     /// One sibling finds a round trip of 1 ms, and the other, whose own network is slow, 50 ms.
     fn speed(sync: Duration, now: Time) -> Speed {
         let mut speed = Speed::new(now);
-        (0..SYNCS).for_each(|_| speed.synced(sync));
+        (0..SYNCS).for_each(|_| speed.synced(sync, at(0)));
         speed.hear_ping(Zone(1), Some(MS), now);
         speed.hear_ping(Zone(2), Some(50 * MS), now);
         speed
@@ -307,9 +351,9 @@ mod tests {
     #[test]
     fn one_long_sync_does_not_count_but_a_run_of_them_does() {
         let (mut speed, tuning) = (speed(MS, at(0)), tuning().path);
-        speed.synced(500 * MS);
+        speed.synced(500 * MS, at(0));
         assert_eq!(speed.latency(at(0), &tuning), Some(2 * MS));
-        (0..SYNCS / 2).for_each(|_| speed.synced(20 * MS));
+        (0..SYNCS / 2).for_each(|_| speed.synced(20 * MS, at(0)));
         assert_eq!(speed.latency(at(0), &tuning), Some(21 * MS));
     }
 
@@ -327,10 +371,10 @@ mod tests {
     fn give_way(speed: &mut Speed, [before, after]: [Duration; 2], now: Time) -> Time {
         let tuning = tuning().path;
         let later = now + tuning.ping_interval * PINGS as u32;
-        (0..SYNCS).for_each(|_| speed.synced(before));
+        (0..SYNCS).for_each(|_| speed.synced(before, at(0)));
         speed.hear_ping(Zone(1), Some(MS), now);
         speed.gave_way(LogId::Lane, now, &tuning);
-        (0..SYNCS).for_each(|_| speed.synced(after));
+        (0..SYNCS).for_each(|_| speed.synced(after, at(0)));
         speed.hear_ping(Zone(1), Some(MS), later);
         speed.measure_cost_of_leading(MS + after, later, &tuning);
         later
@@ -341,7 +385,7 @@ mod tests {
         for (sync_after, when_quick) in [(3 * MS, 4 * MS), (7 * MS, 2 * MS), (20 * MS, 2 * MS)] {
             let mut speed = speed(MS, at(0));
             let now = give_way(&mut speed, [7 * MS, sync_after], at(0));
-            (0..SYNCS).for_each(|_| speed.synced(MS));
+            (0..SYNCS).for_each(|_| speed.synced(MS, at(0)));
             assert_eq!(speed.advertised_latency(now, &tuning().path), Some(when_quick));
         }
     }
@@ -377,7 +421,8 @@ mod tests {
         let successors = [2, 8, 2, 2].into_iter().zip(0..).map(|(rival_ms, step)| {
             let now = at(0) + tuning.hand_over_after * step;
             speed.hear_ping(Zone(1), Some(MS), now);
-            speed.successor(LogId::Lane, Some((rival_ms * MS, RIVAL)), false, now, &tuning)
+            let rival = Rival { node: RIVAL, theirs: rival_ms * MS, mine: 10 * MS };
+            speed.successor(LogId::Lane, Some(rival), false, now, &tuning).map(|it| it.node)
         });
         assert_eq!(successors.collect::<Vec<_>>(), [None, None, None, Some(RIVAL)]);
     }

@@ -1,4 +1,4 @@
-//! The common tick: each lane appends once a tick, and one epoch covers all of those appends.
+//! The common tick: each lane appends once a tick, and on quiet machines one epoch covers all of those appends.
 //!
 //! If lanes and epochs ran on separate timers, a request would wait for both. What matters is only
 //! that the lanes' commits *reach the epoch leader* together, so no clocks are compared. The epoch
@@ -6,19 +6,19 @@
 //! The lane's leader moves its [`Tick`] by a part of that. A lane that is further away, or has a
 //! slower disk, thereby starts sooner.
 //!
-//! With many lanes, one is often late. The others wait for it only briefly, and it then gets an *extra* epoch as
-//! soon as it reports. In an overload all lanes are late, so extra epochs have a budget.
+//! On shared machines the commits scatter all the same. One epoch costs about as much as one lane's append, so
+//! it is far cheaper to cut more epochs than to shorten the tick. A commit therefore waits only briefly for the
+//! other lanes, and a late one gets an epoch of its own. Only the average rate of epochs is limited.
 //!
 //! A quiet cluster waits for no tick: a batch leaves at once if the last tick had none, and its
 //! epoch waits only for the lanes that have been busy.
+
+use std::time::Duration;
 
 use lockstep_model::{LaneId, Time, tuning::PathTuning};
 
 /// A correction takes a few ticks to show, so a lane that applied all of each would oscillate.
 const CORRECTION_DIVISOR: i64 = 16;
-/// There may be one extra epoch in this many ticks, and so many can be saved up.
-const TICKS_PER_EXTRA: u64 = 6;
-const MAX_SAVED_EXTRAS: u64 = 4;
 
 /// When a lane's leader may next append.
 pub struct Tick {
@@ -55,90 +55,58 @@ impl Tick {
     }
 }
 
-/// Decides when the epoch leader cuts: once in each tick, as soon as every busy lane has reported.
-///
-/// Tick `n` is centred on `n` periods after the clock's zero, and lasts half a period either way.
+/// Decides when the epoch leader cuts. Its ticks are whole periods after its clock's zero.
 pub struct Pacer {
-    /// By lane: the last tick in which it had news, and whether it had some in the tick before too.
-    reported: Vec<(u64, bool)>,
-    /// When the first news came that no epoch covers.
-    first_news: Option<Time>,
-    /// The first tick that may still have an epoch.
-    next_tick: u64,
-    /// Whether a lane has reported that the last epoch did not wait for.
-    owes_extra: bool,
-    /// The budget for extra epochs is full again in this tick.
-    extras_paid_by: u64,
+    /// By lane: when it last had news, and whether it had some shortly before that too.
+    lanes: Vec<(Time, bool)>,
+    /// When each lane's news came that no epoch covers, oldest first.
+    news: Vec<(LaneId, Time)>,
+    /// Each epoch puts this off by the gap. It may run ahead of the present by a tick.
+    paid_until: Time,
+    /// The least average time between epochs, where that is more than the tuning's.
+    pub gap: Duration,
 }
 
 impl Pacer {
     pub fn new(lanes: usize) -> Pacer {
-        let reported = vec![(0, false); lanes];
-        Pacer { reported, first_news: None, next_tick: 0, owes_extra: false, extras_paid_by: 0 }
+        let (news, paid_until, gap) = Default::default();
+        Pacer { lanes: vec![Default::default(); lanes], news, paid_until, gap }
     }
 
     /// Notes that a lane has committed more. If the lane is busy, returns how late it was.
     pub fn hear(&mut self, lane: LaneId, now: Time, tuning: &PathTuning) -> Option<i32> {
-        let is_worth_extra =
-            self.affords_extra() && now + tuning.tick / 5 < centre_of(self.next_tick, tuning);
-        let (tick, (last, is_busy)) = (tick_at(now, tuning), &mut self.reported[lane.index()]);
-        if is_worth_extra && *is_busy && *last + 2 == self.next_tick {
-            (*last, self.owes_extra) = (*last + 1, true);
-            return Some((now - centre_of(*last, tuning)).as_micros() as i32);
+        if self.news.iter().all(|&(it, _)| it != lane) {
+            self.news.push((lane, now));
         }
-        self.first_news.get_or_insert(now);
-        if *last == tick {
-            return None;
-        }
-        // Two commits that straddle a tick's end leave a tick empty, though the lane is busy.
-        *is_busy = tick <= std::mem::replace(last, tick) + 2;
-        let late_us = now.micros as i64 - centre_of(tick, tuning).micros as i64;
-        is_busy.then_some(late_us as i32)
+        let (last, is_busy) = &mut self.lanes[lane.index()];
+        let silence = now - std::mem::replace(last, now);
+        // A busy lane may leave one tick empty, when two of its commits come together.
+        *is_busy = silence < tuning.tick * 5 / 2;
+        let period_us = tuning.tick.as_micros() as u64;
+        let late_us = ((now.micros + period_us / 2) % period_us) as i32 - period_us as i32 / 2;
+        (*is_busy && silence > tuning.tick / 2).then_some(late_us)
     }
 
     /// When to cut the next epoch, given that there is news.
-    pub fn due(&mut self, now: Time, tuning: &PathTuning) -> Time {
-        if self.owes_extra {
-            return now;
-        }
-        let first_news = *self.first_news.get_or_insert(now);
-        let tick = self.next_tick.max(tick_at(first_news, tuning));
-        let centre = centre_of(tick, tuning);
-        let is_awaited = |&(last, is_busy): &(u64, bool)| is_busy && last + 1 == tick;
-        match self.reported.iter().any(is_awaited) {
-            true if self.affords_extra() => first_news.max(centre) + tuning.brief_wait_for_lanes,
-            true => first_news.max(centre) + tuning.wait_for_lanes,
-            false => Time::default() + (centre - Time::default()).saturating_sub(tuning.tick / 2),
-        }
+    pub fn due(&self, now: Time, tuning: &PathTuning) -> Time {
+        let affordable_at = Time::default() + (self.paid_until - (Time::default() + tuning.tick));
+        let Some(&(_, first_news)) = self.news.first() else { return now.max(affordable_at) };
+        let is_awaited = |&(last, is_busy): &(Time, bool)| {
+            is_busy && (tuning.tick / 2..tuning.tick * 3 / 2).contains(&(first_news - last))
+        };
+        let wait = tuning.wait_for_lanes * u32::from(self.lanes.iter().any(is_awaited));
+        (first_news + wait).max(affordable_at)
     }
 
-    /// Notes that an epoch has been cut.
-    pub fn cut(&mut self, tuning: &PathTuning) {
-        let first_news = self.first_news.take();
-        if std::mem::take(&mut self.owes_extra) {
-            self.extras_paid_by = self.extras_paid_by.max(self.next_tick) + TICKS_PER_EXTRA;
-        } else if let Some(first_news) = first_news {
-            self.next_tick = self.next_tick.max(tick_at(first_news, tuning)) + 1;
-        }
+    /// Notes that an epoch has been cut. Returns how long each lane's news has waited for it.
+    pub fn cut(&mut self, now: Time, tuning: &PathTuning) -> impl Iterator<Item = Duration> {
+        self.paid_until = self.paid_until.max(now) + self.gap.max(tuning.min_epoch_gap);
+        self.news.drain(..).map(move |(_, heard_at)| now - heard_at)
     }
-
-    fn affords_extra(&self) -> bool {
-        self.extras_paid_by < self.next_tick + MAX_SAVED_EXTRAS * TICKS_PER_EXTRA
-    }
-}
-
-fn tick_at(time: Time, tuning: &PathTuning) -> u64 {
-    (time + tuning.tick / 2).micros / tuning.tick.as_micros() as u64
-}
-
-fn centre_of(tick: u64, tuning: &PathTuning) -> Time {
-    Time { micros: tick * tuning.tick.as_micros() as u64 }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::path::testing::{at, tuning};
 
@@ -153,7 +121,7 @@ mod tests {
         let mut pacer = Pacer::new(2);
         for now in [at(0), at(5000)] {
             (0..2).for_each(|lane| _ = pacer.hear(LaneId(lane), now, tuning));
-            pacer.cut(tuning);
+            _ = pacer.cut(now, tuning);
         }
         pacer
     }
@@ -177,7 +145,7 @@ mod tests {
             corrections.push(pacer.hear(LaneId(0), committed, &tuning).unwrap_or(0));
             tick.correct(corrections[round]);
         }
-        assert!(corrections.contains(&1800));
+        assert!(corrections.iter().any(|&late_us| late_us > 1700));
         assert!(corrections[150..].iter().all(|late_us| late_us.abs() < 50), "{corrections:?}");
     }
 
@@ -193,26 +161,38 @@ mod tests {
         let tuning = tuning().path;
         let mut pacer = busy_pacer(&tuning);
         assert_eq!(pacer.hear(LaneId(0), at(9800), &tuning), Some(-200));
-        assert_eq!(pacer.due(at(9800), &tuning), at(10_000) + tuning.brief_wait_for_lanes);
+        assert_eq!(pacer.due(at(9800), &tuning), at(9800) + tuning.wait_for_lanes);
         assert_eq!(pacer.hear(LaneId(1), at(10_300), &tuning), Some(300));
         assert!(pacer.due(at(10_300), &tuning) <= at(10_300));
     }
 
     #[test]
-    fn a_late_lane_gets_an_extra_epoch_while_the_budget_lasts() {
+    fn a_lane_that_is_late_in_every_tick_never_waits_for_the_next() {
         let tuning = tuning().path;
         let mut pacer = busy_pacer(&tuning);
-        let mut gets_extra = |tick: u64| {
-            let [centre, late] = [0, 2200].map(|micros| at(tick * 5000 + micros));
-            pacer.hear(LaneId(0), centre, &tuning);
-            assert!(pacer.due(centre, &tuning) < late);
-            pacer.cut(&tuning);
-            assert_eq!(pacer.hear(LaneId(1), late, &tuning), Some(2200));
-            let is_due = pacer.due(late, &tuning) <= late;
-            is_due.then(|| pacer.cut(&tuning)).is_some()
+        for tick in 2..600 {
+            for (lane, late_us) in [(0, 0), (1, 2200)] {
+                let now = at(tick * 5000 + late_us);
+                pacer.hear(LaneId(lane), now, &tuning);
+                let due = pacer.due(now, &tuning).max(now);
+                assert!(due <= now + tuning.wait_for_lanes, "tick {tick}");
+                _ = pacer.cut(due, &tuning);
+            }
+        }
+    }
+
+    #[test]
+    fn scattered_commits_get_no_more_epochs_than_the_gap_allows() {
+        let epochs_in_a_second = |gap| {
+            let (mut pacer, tuning) = (Pacer { gap, ..Pacer::new(50) }, tuning().path);
+            let cuts = (0..10_000).filter(|step| {
+                let now = at(step * 100);
+                pacer.hear(LaneId((step % 50) as u16), now, &tuning);
+                (pacer.due(now, &tuning) <= now).then(|| _ = pacer.cut(now, &tuning)).is_some()
+            });
+            cuts.count()
         };
-        let extras = Vec::from_iter((2..602).map(&mut gets_extra));
-        assert_eq!(extras[..4], [true; 4]);
-        assert!((100..=105).contains(&extras.into_iter().filter(|&it| it).count()));
+        assert!((400..=403).contains(&epochs_in_a_second(Duration::ZERO)));
+        assert!((100..=102).contains(&epochs_in_a_second(Duration::from_millis(10))));
     }
 }

@@ -165,6 +165,7 @@ impl Sequencer {
                 .filter(|_| is_voter && !self.gateway.draining),
             round_trip: self.speed.round_trip(now, &tuning.path),
             sync_time: self.speed.sync_time(),
+            distances: self.speed.distances(),
         }
     }
 

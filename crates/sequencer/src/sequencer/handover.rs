@@ -5,7 +5,10 @@ use std::time::Duration;
 use lockstep_model::{NodeId, Zone, store::LogId};
 
 use super::Sequencer;
-use crate::context::Context;
+use crate::{
+    context::Context,
+    path::{Regions, Rival},
+};
 
 /// Half of the time that a driver gives a drain, so that the rest is left for handing over the note.
 const LEAVE_AFTER: Duration = Duration::from_secs(1);
@@ -46,15 +49,25 @@ impl Sequencer {
         let Sequencer { context, speed, lane, epoch_member, .. } = self;
         let (now, path, status) =
             (context.now, context.tuning.path, context.tuning.sequencer.status);
-        let quickest = |members: &[NodeId], context: &Context| {
-            let latency =
-                |&node| Some((context.routes.standing(node, now, &status)?.latency?, node));
-            members.iter().filter(|&&node| node != context.me).filter_map(latency).min()
-        };
-        let sibling =
-            quickest(&Zone::ALL.map(|zone| NodeId::Sequencer(context.lane, zone)), context);
-        if let Some((latency, _)) = sibling {
+        let siblings = Zone::ALL.map(|zone| NodeId::Sequencer(context.lane, zone));
+        if let Some((latency, _)) = advertised(&siblings, context).min() {
             speed.compare_with_sibling(latency, now, &path);
+        }
+        let (regions, own) = (Regions::survey(context), speed.latency(now, &path));
+        let rival = |log, members: &[NodeId], context: &Context| {
+            let judge =
+                |node, latency| regions.as_ref().map_or(latency, |it| it.judge(log, node, latency));
+            let (theirs, node) =
+                advertised(members, context).map(|(it, node)| (judge(node, it), node)).min()?;
+            Some(Rival { node, theirs, mine: judge(context.me, own?) })
+        };
+        let sibling = rival(LogId::Lane, &siblings, context);
+        lane.group.name_heir(sibling.map(|it| it.node));
+        if let Some(member) = epoch_member {
+            // A whole zone may fail.
+            let mut elsewhere = context.topology.epoch_members();
+            elsewhere.retain(|it| it.zone() != context.me.zone());
+            member.group.name_heir(rival(LogId::Epochs, &elsewhere, context).map(|it| it.node));
         }
         // A leader's `is_slow` would not do here, since the costs that others advertise excuse it.
         let measured_latency = |leader: Option<NodeId>| {
@@ -71,18 +84,17 @@ impl Sequencer {
         }
         // What a successor advertises is slow to show that all disks have become slow at once.
         if let Some(member) = epoch_member
-            && let rival = quickest(&context.topology.epoch_members(), context)
-            && let Some(successor) =
-                speed.successor(LogId::Epochs, rival, is_overloaded, now, &path)
-            && speed.is_outrun_by(member.group.write_time_of(successor, now), now, &path)
-            && member.group.hand_over(successor, context)
+            && let rival = rival(LogId::Epochs, &context.topology.epoch_members(), context)
+            && let Some(rival) = speed.successor(LogId::Epochs, rival, is_overloaded, now, &path)
+            && rival.is_worth_it_at(member.group.write_time_of(rival.node, now), &path)
+            && member.group.hand_over(rival.node, context)
         {
             speed.gave_way(LogId::Epochs, now, &path);
         }
-        if let Some(successor) = speed.successor(LogId::Lane, sibling, is_overloaded, now, &path)
-            && context.routes.standing(successor, now, &status).is_some_and(|it| it.is_level)
-            && speed.is_outrun_by(lane.group.write_time_of(successor, now), now, &path)
-            && lane.hand_over(successor, context)
+        if let Some(rival) = speed.successor(LogId::Lane, sibling, is_overloaded, now, &path)
+            && context.routes.standing(rival.node, now, &status).is_some_and(|it| it.is_level)
+            && rival.is_worth_it_at(lane.group.write_time_of(rival.node, now), &path)
+            && lane.hand_over(rival.node, context)
         {
             speed.gave_way(LogId::Lane, now, &path);
         }
@@ -126,4 +138,12 @@ impl Sequencer {
             }
         }
     }
+}
+
+/// The latencies of those other `members` that could lead.
+fn advertised(members: &[NodeId], context: &Context) -> impl Iterator<Item = (Duration, NodeId)> {
+    members.iter().filter(|&&node| node != context.me).filter_map(|&node| {
+        let standing = context.routes.standing(node, context.now, &context.tuning.sequencer.status);
+        Some((standing?.latency?, node))
+    })
 }

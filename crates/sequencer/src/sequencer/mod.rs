@@ -33,7 +33,7 @@ use crate::{
     epochs::{Chain, ConfigChanges, Echoes, EpochMember, SteadyClock},
     gateway::{Flood, FloodRoom, Gates, Gateway, Leader, Outlook, Reads, Submission, SubmissionId},
     lane::Lane,
-    path::{Role, Speed, Syncs},
+    path::{Diversion, Role, Speed, Syncs},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
     stand_in::{self, StandIn},
     timers::Timers,
@@ -55,6 +55,7 @@ pub struct Sequencer {
     stand_ins: Vec<StandIn>,
     router: Router,
     speed: Speed,
+    diversion: Diversion,
     syncs: Syncs,
     timers: Timers,
     pub steady_clock: SteadyClock,
@@ -114,6 +115,7 @@ impl Sequencer {
             stand_ins: Vec::new(),
             router: Router::new(&context),
             speed: Speed::new(now),
+            diversion: Diversion::default(),
             syncs: Syncs::default(),
             timers: Timers::default(),
             steady_clock: SteadyClock::default(),
@@ -183,8 +185,11 @@ impl Sequencer {
             let oldest = unsynced.iter().position(|(it, _)| *it == log);
             let (_, began) =
                 oldest.and_then(|it| unsynced.remove(it)).expect("a write was outstanding");
-            if log == LogId::Lane && !std::mem::replace(&mut is_timed, true) {
-                self.speed.synced(now - began);
+            // A lane that is diverted writes little, and its members' figures must not go stale.
+            let stands_in = LogId::WARDS.contains(&log)
+                && self.speed.lacks_syncs(now, &self.context.tuning.path);
+            if (log == LogId::Lane || stands_in) && !std::mem::replace(&mut is_timed, true) {
+                self.speed.synced(now - began, now);
             }
             let group = match log {
                 LogId::Lane => &mut self.lane.group,
@@ -195,6 +200,11 @@ impl Sequencer {
             };
             group.synced(&mut self.context);
         }
+    }
+
+    /// The driver had nothing to do until the deadline that the last poll gave, and woke this much later.
+    pub fn overslept(&mut self, late: Duration) {
+        self.speed.overslept(late);
     }
 
     pub fn finished(&mut self, done: Done) {
@@ -253,7 +263,12 @@ impl Sequencer {
         let writes = &mut context.effects.writes;
         match self.syncs.hold(writes, copies_may_wait, context.now, &context.tuning.path) {
             Some(until) => context.wake_by(until),
-            None => effects.writes.append(writes),
+            None => {
+                // The time for which they were held is not the disk's.
+                let released = context.unsynced.iter_mut().rev().take(writes.len());
+                released.for_each(|(_, began)| *began = context.now);
+                effects.writes.append(writes);
+            }
         }
     }
 
@@ -358,6 +373,7 @@ impl Sequencer {
         if self.context.is_due(self.next_broadcast) {
             self.give_way_if_slow();
             self.give_way_if_behind();
+            self.diversion.review(&self.context);
         }
         self.follow_trail();
         let Sequencer { context, chain, assembler, dispatcher, lane, .. } = self;
@@ -445,6 +461,10 @@ impl Sequencer {
         context.ward_stuck_at = self.stand_ins.iter().filter_map(StandIn::stuck_at).min();
 
         self.gateway.leads = lane.group.is_leader();
+        context.ordering_lane = match lane.group.is_leader() {
+            true => self.diversion.lane(lane.commit_timer.waiting(context.now), context),
+            false => context.lane,
+        };
         self.gateway.receipts_expire = chain.head().receipts_since > LogTime::default();
         self.gateway.successor_due = lane.group.successor_due();
         self.gates.poll(context);

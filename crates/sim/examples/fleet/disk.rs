@@ -1,12 +1,10 @@
-//! A sequencer's log writer and its disk, by the rules of `node/log_writer` and `storage/log/pending.rs`.
+//! A sequencer's log writer and its disk, by the rules of `node/log_writer` and `storage/log/pending.rs`. The disk takes any number of syncs at once.
 
 use fastrand::Rng;
 use lockstep_model::store::{LogId, LogWrite};
 
 use crate::noise::{Processor, Tenants, exponential};
 
-/// Slower syncs overlap.
-const MIN_OVERLAPPED_SYNC_US: f64 = 2000.0;
 /// A smaller record is not padded, and so needs a note.
 const MIN_PADDED_BYTES: usize = 256;
 
@@ -14,7 +12,6 @@ pub struct Disk {
     rng: Rng,
     thread: Processor,
     mean_sync_us: f64,
-    usual_us: f64,
     queue: Vec<LogWrite>,
     is_busy: bool,
     /// When all records so far are synced, and all notes.
@@ -45,7 +42,6 @@ impl Disk {
             rng: rng.fork(),
             thread: Processor::new(tenants, rng),
             mean_sync_us: sync_us * tenants.disk_factor,
-            usual_us: 0.0,
             queue: Vec::new(),
             is_busy: false,
             stored_at: 0.0,
@@ -70,7 +66,6 @@ impl Disk {
         let writes = std::mem::take(&mut self.queue);
         let bytes: usize = writes.iter().flat_map(|it| &it.entries).map(|it| it.data.len()).sum();
         let has_note = bytes < MIN_PADDED_BYTES || !writes.iter().all(LogWrite::may_be_lost_unseen);
-        let overlaps = self.usual_us >= MIN_OVERLAPPED_SYNC_US;
         let began = self.thread.run(now, 30.0);
         self.stored_at = self.sync(began).max(self.stored_at);
         if has_note {
@@ -79,8 +74,7 @@ impl Disk {
         let all_done = self.stored_at.max(self.noted_at);
         let mut acknowledgements = Vec::new();
         for write in &writes {
-            let mut at =
-                if overlaps && write.may_be_lost_unseen() { self.stored_at } else { all_done };
+            let mut at = if write.may_be_lost_unseen() { self.stored_at } else { all_done };
             self.acknowledged_at.retain(|&(log, last)| {
                 at = if log == write.log { at.max(last) } else { at };
                 log != write.log
@@ -89,15 +83,13 @@ impl Disk {
             acknowledgements.push((at, write.log));
         }
         self.is_busy = true;
-        let free_at = if overlaps { began } else { all_done };
-        Begun { free_at, syncs: 1 + u32::from(has_note), acknowledgements }
+        Begun { free_at: began, syncs: 1 + u32::from(has_note), acknowledgements }
     }
 
     fn sync(&mut self, began: f64) -> f64 {
         let took = sync_time(self.mean_sync_us, &mut self.rng);
         // The thread must get its processor back. Overlapping syncs have threads of their own.
         let took = took + self.thread.delay(&mut self.rng);
-        self.usual_us = (3.0 * self.usual_us + took.min(4.0 * self.usual_us.max(1000.0))) / 4.0;
         (self.syncs, self.synced_us) = (self.syncs + 1, self.synced_us + took);
         began + took
     }

@@ -1,9 +1,9 @@
 //! What a run prints. Waits are in milliseconds, as the median and the p99, and a failure is infinitely slow.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
-    Epoch,
+    Epoch, Event,
     stages::{Stage, StageTimes},
 };
 
@@ -42,6 +42,7 @@ pub fn print(world: &mut World) {
         let place = |share: f64| (tally.stage_times.len() as f64 * share) as usize;
         println!("{name}: {}", stages(tally.stage_times[place(from)..place(to)].iter()));
     }
+    print_epoch_waits(world);
     check_hashes(world);
     if !options.verbose {
         return;
@@ -74,9 +75,28 @@ pub fn print(world: &mut World) {
     }
 }
 
+/// Moving averages, as they were at the end.
+fn print_epoch_waits(world: &World) {
+    let waits = |it: usize| world.status(it).epoch_waits;
+    let Some(leader) = world.epoch_leader().map(waits) else { return };
+    let ms = |wait: Option<Duration>| wait.unwrap_or_default().as_secs_f64() * 1e3;
+    let leaders = &world.clients.leaders;
+    let assembly: f64 = leaders.iter().map(|&it| ms(waits(it).assembly.0)).sum();
+    let epochs =
+        world.counters().get(Event::EpochCut) - world.tally.counters_before.get(Event::EpochCut);
+    println!(
+        "{:.0} epochs/s: deputy {:.1}, cut {:.1}, commit {:.1}, assembly {:.1}",
+        epochs as f64 * 1e6 / (world.time().micros as f64 - world.options.window().start),
+        ms(leader.deputy.0),
+        ms(leader.cut.0),
+        ms(leader.commit.0),
+        assembly / leaders.len() as f64
+    );
+}
+
 fn member(world: &World, index: usize, leader: usize) -> String {
     let node = &world.nodes[index];
-    let status = node.core.sequencer().expect("they come first").status(world.time());
+    let status = world.status(index);
     let lane = if index == leader { 'L' } else { ' ' };
     let epochs = match (status.epoch_leader, status.epoch_voter) {
         (true, _) => 'E',

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use fastrand::Rng;
@@ -11,7 +12,7 @@ use lockstep_model::{
     Counters, NodeId, PartitionId, Time, Topology, Zone, codec, stages::StageTimes,
     store::StateStore,
 };
-use lockstep_sequencer::{Answer, SubmissionId};
+use lockstep_sequencer::{Answer, Status, SubmissionId};
 
 use crate::{
     clients::Clients,
@@ -63,6 +64,8 @@ pub struct Node {
     pub thread: usize,
     inbox: Vec<Input>,
     due_at: f64,
+    /// The core's own deadline, if that was still ahead when its last turn ended.
+    sleeps_until: f64,
     unannounced: usize,
     /// The threads of a sequencer's API, and its planner.
     api: [Processor; 2],
@@ -147,6 +150,7 @@ impl World {
                 thread,
                 inbox: Vec::new(),
                 due_at: 0.0,
+                sleeps_until: NEVER,
                 unannounced: 0,
                 api: [(); 2].map(|()| Processor::new(tenants, &mut rng)),
                 planner: Processor::new(tenants, &mut rng),
@@ -212,10 +216,12 @@ impl World {
     }
 
     pub fn epoch_leader(&self) -> Option<usize> {
-        self.sequencers().find(|&it| {
-            let core = self.nodes[it].core.sequencer().expect("they come first");
-            !self.machines[it].away.contains(&self.now) && core.status(self.time()).epoch_leader
-        })
+        let is_awake = |&it: &usize| !self.machines[it].away.contains(&self.now);
+        self.sequencers().filter(is_awake).find(|&it| self.status(it).epoch_leader)
+    }
+
+    pub fn status(&self, sequencer: usize) -> Status {
+        self.nodes[sequencer].core.sequencer().expect("they come first").status(self.time())
     }
 
     fn is_measuring(&self) -> bool {
@@ -388,6 +394,11 @@ impl World {
             }
         }
         let node = &mut self.nodes[index];
+        if let Core::Sequencer(core) = &mut node.core
+            && start >= node.sleeps_until
+        {
+            core.overslept(Duration::from_micros((start - node.sleeps_until) as u64));
+        }
         let mut turn = node.core.turn(&mut node.inbox, Time { micros: start as u64 });
         (node.due_at, node.unannounced) = ((turn.deadline.micros as f64).max(start), 0);
         let mut frames: Vec<(NodeId, Frame)> = Vec::new();
@@ -437,6 +448,8 @@ impl World {
             self.tally.stage_times.extend(turn.stage_times.iter().map(|it| (index, it.1)));
         }
         self.spend(role, work_us, kernel_us);
+        let node = &mut self.nodes[index];
+        node.sleeps_until = if clock < node.due_at { node.due_at } else { NEVER };
         clock
     }
 

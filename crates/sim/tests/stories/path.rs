@@ -395,6 +395,59 @@ fn a_slow_leader_gives_way_though_both_its_siblings_have_had_hiccups() {
 }
 
 #[test]
+fn a_lane_with_a_slow_majority_is_ordered_through_another_until_it_recovers() {
+    let mut market = Market::open(scenario());
+    let healthy = market.trade(SECOND);
+    // Neither of these two holds the epoch log.
+    let slow = [0, 1].map(|zone| NodeId::Sequencer(LaneId(1), Zone(zone)));
+    slow.iter().for_each(|&it| market.world.slow_down(it, Slowness::Disk(40 * MS), 6 * SECOND));
+    assert_eq!(market.trade(4 * SECOND).uncommitted, 0);
+    let diverted = market.trade(SECOND);
+    diverted.assert_as_quick_as(&healthy);
+    assert!(diverted.count(Event::Diverted) > 0);
+
+    market.trade(4 * SECOND);
+    assert_eq!(market.trade(SECOND).count(Event::Diverted), 0);
+}
+
+#[test]
+fn the_quicker_follower_succeeds_a_dead_leader() {
+    for steps in [1, 2] {
+        let mut market = Market::open(scenario());
+        let leader = market.leader(1);
+        let [slow, quick] =
+            [steps, 3 - steps].map(|it| NodeId::Sequencer(LaneId(1), leader.zone().plus(it)));
+        market.world.slow_down(slow, Slowness::Links(2 * MS), FOR_GOOD);
+        market.trade(2 * SECOND);
+        market.world.kill(leader, FOR_GOOD);
+        assert_eq!(market.trade(300 * MS).uncommitted, 0);
+        assert_eq!(market.leader(1), quick);
+    }
+}
+
+#[test]
+fn across_regions_a_trade_takes_one_long_round_trip_and_outlives_the_callers_zone() {
+    const ROUND_TRIP_US: Micros = 30 * MS;
+    let mut scenario = Scenario { zone_distance_us: ROUND_TRIP_US / 2, ..scenario() };
+    scenario.settings.home_zone = Zone(1);
+    let mut market = Market::open(scenario);
+    let zones = |market: &Market| [0, 1, 2].map(|lane| market.leader(lane).zone().0);
+    market.trade(5 * SECOND);
+    let settled = market.trade(SECOND);
+    assert_eq!((zones(&market), settled.count(Event::Elected)), ([1; 3], 0));
+    assert!(settled.percentile_us(99) < 2 * ROUND_TRIP_US, "{settled}");
+
+    for node in TOPOLOGY.sequencers().chain(TOPOLOGY.replicas()).filter(|it| it.zone() == Zone(1)) {
+        market.world.kill(node, FOR_GOOD);
+    }
+    market.world.run_for(300 * MS);
+    assert_eq!(zones(&market), [2; 3]);
+    market.trade(5 * SECOND);
+    let after = market.trade(SECOND);
+    assert!(after.uncommitted == 0 && after.percentile_us(99) < 2 * ROUND_TRIP_US, "{after}");
+}
+
+#[test]
 fn a_trade_across_lanes_makes_nine_hops() {
     let median_us = |distance_us| {
         let mut market = Market::open(Scenario { distance_us, ..scenario() });
