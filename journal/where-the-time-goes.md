@@ -122,3 +122,11 @@ Each run had a new cluster, and the floor was timed just before it. Nothing fail
 - **What stands in the way of 25 ms:** the epoch's stage, 16 to 26 ms on every lane. A crossing trade or a cut waits for the slowest lane, so one bad majority slows all ten.
 
 [The pause of the upgrade](one-protocol.md#on-separate-machines) answers the third question.
+
+## With one pipeline
+
+The questions, for 30 servers and six generators, and about a quarter of an hour:
+
+1. Backups that trail and the new rules for late lanes were tuned on a rig whose stalls are a guess. What do they gain on real machines, in turn with `fcd08019`?
+2. Do stalls set off the hedge so often that it eats the gain?
+3. Which part of the epoch's stage is the long one, and what gives way first at 1M/s, in a drop, and when a zone is lost?
