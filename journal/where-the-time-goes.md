@@ -130,3 +130,19 @@ The questions, for 30 servers and six generators, and about a quarter of an hour
 1. Backups that trail and the new rules for late lanes were tuned on a rig whose stalls are a guess. What do they gain on real machines, in turn with `fcd08019`?
 2. Do stalls set off the hedge so often that it eats the gain?
 3. Which part of the epoch's stage is the long one, and what gives way first at 1M/s, in a drop, and when a zone is lost?
+
+`4644d930`, packed, against `fcd08019`, both without a profile, at 400,000 trades/s. Every final check passed.
+
+| In this order | Median; p99, ms | CPU-s a million | Frames/s | Cores taken, of 8: mean; most | Floor: median; p99 |
+|---|---|---|---|---|---|
+| a tick of 5 ms | 58; 156 | 162 | 152,000 | 1.0; 3.6 | 15; 22 |
+| again, while six servers were profiled | 49; 281 | 164 | 170,000 | | |
+| `fcd08019`, at 10 ms | 43; 158 | 193 | 389,000 | 1.0; 4.5 | 21; 46 |
+| a tick of 10 ms | 30; 84 | 127 | 97,000 | 0.6; 3.6 | 16; 29 |
+| with the drop and bots: trades; claims | 44; 133, and 181 with **20% refused** | 157 | 163,000 | 0.7; 2.7 | |
+| a zone is killed for 6 s | 114 in that second; **47,412 failed when it returned** | 139 | 91,000 | 0.5; 1.4 | |
+
+- **Wrong guess: that the rig's prices hold here.** At 5 ms a follower's loop ran for 0.58 of the time and a leader's for 0.69, so every hop queued, and the shorter tick lost. At 10 ms there were still 200 epochs a second, since nearly every tick had an extra one.
+- **The epoch log's five members are a lottery.** In the first run three of them were among the worst machines, and its commit took 24 to 31 ms. In the fourth, with the same members no longer disturbed, it took 4.9. So those two runs do not compare the ticks alone.
+- The hedge fired 60 times a second on 200 partitions with no failure. A follower's replicas took 0.8 cores, and a leader's 1.3.
+- 1M/s was not run, since 400,000 had already shown what gives way.
