@@ -1,7 +1,8 @@
 // @ts-check
 // Runs inside the compiler. It makes `== null` work on `Bytes`, checks the templates of `text`, the
 // arguments of `slice` and `indexOf`, and the types of procedures and keys, refuses `Math.random`,
-// keeps functions' names for traps, and adds to the compiler's errors what to write instead.
+// keeps functions' names for traps, makes default arguments cheap, and adds to the compiler's errors
+// what to write instead.
 
 import { checkArithmetic } from "./arithmetic.mjs";
 import { asc, withoutParentheses } from "./compiler.mjs";
@@ -58,6 +59,8 @@ export default class {
         }
       }
     }
+    for (const source of parser.sources.filter((it) => !it.isLibrary))
+      source.statements = source.statements.flatMap(fillDefaultsAtCaller);
     // The compiler prints its errors before it calls any later hook.
     const { diagnostics } = parser;
     diagnostics.push = (...errors) => {
@@ -181,6 +184,52 @@ function misuseOfHandles(element) {
   return [
     `The procedure \`${element.name}\` must take (args: Args), and return Bytes or void. For a number, return decimal(number), and for a string, text(string).`,
   ];
+}
+
+/**
+ * To leave out an argument whose default is not a constant, the compiler sets a global. The procedure
+ * would then need a new instance for each call. So such a function gets an inlined front, which has
+ * the defaults, and passes all arguments on to its body.
+ * @param {import("assemblyscript").Statement} node
+ * @returns {import("assemblyscript").Statement[]}
+ */
+function fillDefaultsAtCaller(node) {
+  const { Node } = asc;
+  if (node instanceof asc.NamespaceDeclaration)
+    node.members = node.members.flatMap(fillDefaultsAtCaller);
+  if (!(node instanceof asc.FunctionDeclaration) || !node.body || node.decorators) return [node];
+  const { signature, range, typeParameters } = node;
+  const isComputed = (/** @type {import("assemblyscript").ParameterNode} */ { initializer }) =>
+    initializer && !(initializer instanceof asc.LiteralExpression);
+  if (!signature.parameters.some(isComputed)) return [node];
+  // The compiler cannot inline the front into its own body.
+  const calls = [...descendants(node.body)].filter((it) => it instanceof asc.CallExpression);
+  if (calls.some((it) => isOneOf([node.name.text], it.expression))) return [node];
+
+  const name = Node.createIdentifierExpression(`${node.name.text}:body`, node.name.range);
+  const parameters = signature.parameters.map((it) =>
+    Node.createParameter(asc.ParameterKind.Default, it.name, it.type, null, it.range),
+  );
+  const required = Node.createFunctionType(parameters, signature.returnType, null, false, range);
+  const flags = node.flags & ~asc.CommonFlags.Export;
+  const body = Object.assign(Object.create(node), { name, signature: required, flags });
+  body.body = node.body;
+
+  const types = typeParameters?.map((it) =>
+    Node.createNamedType(Node.createSimpleTypeName(it.name.text, range), null, false, range),
+  );
+  const args = parameters.map((it) => it.name);
+  const call = Node.createCallExpression(name, types ?? null, args, range);
+  const isVoid = signature.returnType.range.toString() === "void";
+  const last = isVoid
+    ? Node.createExpressionStatement(call)
+    : Node.createReturnStatement(call, range);
+  node.body = Node.createBlockStatement([last], range);
+  node.decorators = [
+    Node.createDecorator(Node.createIdentifierExpression("inline", range), null, range),
+  ];
+  body.decorators = null;
+  return [node, body];
 }
 
 /**

@@ -248,6 +248,31 @@ def test_the_assemblyscript_kit_needs_no_new_instance(project: Path, target: str
         assert "reason" not in answer and answer["fuel"] < NEW_INSTANCE_FUEL, (use, answer)
 
 
+def test_a_default_argument_needs_no_new_instance(project: Path) -> None:
+    source = """
+    function key(name: Bytes, row: Bytes = text("coins")): Bytes {
+      return text("{%}/%", name, row);
+    }
+    function repeat(part: Bytes, times: i32, done: Bytes = text("")): Bytes {
+      return times == 0 ? done : text("%%", part, repeat(part, times - 1));
+    }
+    namespace shop {
+      export function pay<T>(to: Bytes, sum: T, row: Bytes = key(to)): void {
+        db.add(row, <i64>sum);
+      }
+    }
+    export function f(args: Args): Bytes {
+      shop.pay<i32>(args[0], 3);
+      return text("% %", key(args[0], args[0]), db.need(key(args[0]), "no"));
+    }
+    export function recursive(args: Args): Bytes { return repeat(args[0], 2); }"""
+    built = build(project, source)
+    assert built.returncode == 0 and "WARNING" not in built.stderr, built.stderr
+    answer = attempt(project, "f", "ann")
+    assert (answer["result"], answer["fuel"] < NEW_INSTANCE_FUEL) == ("{ann}/ann 3", True)
+    assert attempt(project, "recursive", "ann")["result"] == "annann"
+
+
 def test_rust(tmp_path: Path) -> None:
     project = tmp_path / "game"
     subprocess.check_call([LOCKSTEP, "new", "--lang", "rust", project])
