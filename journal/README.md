@@ -36,6 +36,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the replay of power cuts](power-cut-replay.md) | 55 cuts with every request settled; why unsettled requests make a replay differ |
 | [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |
 | [reconnaissance](reconnaissance.md) | reconnaissance queries, and validating keys and not values |
+| [cohorts](cohorts.md) | calls that undo each other are discovered together; queries that fed on delay |
 | [driver](driver.md) | sockets, timers and the API's cost |
 | [compaction's pace](compaction-pace.md) | a filter that sleeps by the monotonic clock, in place of RocksDB's rate limiter. Superseded |
 | [data of real size](real-size.md) | the base level, state transfers that write once, reads that yield to compaction, and the store's cache |

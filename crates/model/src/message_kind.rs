@@ -50,7 +50,7 @@ impl Message {
             Message::Order(Order::Propose { .. } | Order::Ran { .. } | Order::HandedBack(_)) => {
                 Kind::Propose
             }
-            Message::Order(Order::Asks(_) | Order::Grants(_)) => Kind::Gate,
+            Message::Order(Order::Asks(_) | Order::Grants(_) | Order::TagLease(_)) => Kind::Gate,
             Message::Order(Order::Parts { .. }) => Kind::Parts,
             Message::Order(Order::Cut { .. } | Order::SyncedEntry { .. })
             | Message::Order(Order::Held { .. } | Order::WantHeld(_)) => Kind::Cut,

@@ -78,6 +78,9 @@ impl Runtime for Procedures {
                     KeyRange { prefix, after, limit, reverse: number(reverse) == 1, write: true },
                 )?
             }
+            (b"offer", [shelf, lot, seller]) => offer(rows, shelf, lot, seller)?,
+            (b"buy_first", [shelf, buyer]) => buy_first(rows, shelf, buyer)?,
+            (b"buy", [lot, buyer]) => buy(rows, lot, buyer)?,
             (b"arm", [alarm, delay_ms @ ..]) => arm(rows, alarm, delay_ms.first().map(number))?,
             (b"ring", [alarm]) => ring(rows, alarm)?,
             (b"spin", [key, fuel]) => spin(rows, key, number(fuel))?,
@@ -246,6 +249,32 @@ fn take(rows: &mut Workspace, range: KeyRange) -> Result<u64, Halt> {
     }
     let again = rows.page(range)?;
     Ok(page.iter().chain(&again).fold(0, |sum, (key, value)| mix(mix(sum, key), value)))
+}
+
+/// Puts a lot at the end of a shelf, under the shelf's next serial number.
+fn offer(rows: &mut Workspace, shelf: &[u8], lot: &Blob, seller: &Blob) -> Result<u64, Halt> {
+    let serial = rows.add(&[shelf, b"!serial"].concat(), 1)?.unsigned_abs();
+    rows.set(&join(&[shelf, b"/"].concat(), 1_000_000 + serial), Some(lot.clone()))?;
+    rows.set(lot, Some(seller.clone()))?;
+    Ok(serial)
+}
+
+/// Buys the lot at the front of a shelf.
+fn buy_first(rows: &mut Workspace, shelf: &[u8], buyer: &[u8]) -> Result<u64, Halt> {
+    let prefix = [shelf, b"/"].concat();
+    let page = rows.page(KeyRange { write: true, ..KeyRange::first(&prefix, 1) })?;
+    let (place, lot) = page.first().ok_or_else(|| Halt::abort(AbortCode::Rejected, "sold out"))?;
+    let spent = buy(rows, lot, buyer)?;
+    rows.set(place, None)?;
+    Ok(spent)
+}
+
+/// A lot names the wallet that is paid for it.
+fn buy(rows: &mut Workspace, lot: &[u8], buyer: &[u8]) -> Result<u64, Halt> {
+    let seller = rows.get(lot)?.cloned().ok_or_else(|| Halt::abort(AbortCode::Rejected, "sold"))?;
+    rows.set(lot, None)?;
+    rows.add(&seller, 1)?;
+    Ok(rows.add(buyer, -1)?.unsigned_abs())
 }
 
 /// Sets a timer, or without a delay cancels it. The key `alarm` says when it is due.

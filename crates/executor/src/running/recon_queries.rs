@@ -12,12 +12,21 @@ impl Running {
             if context.now - came > context.tuning.sequencer.gateway.recon_timeout {
                 continue;
             }
+            // A cohort that missed the writes of the one before would be stale. But a stuck key must not stop it.
+            let patience = came + 2 * context.tuning.round_trip + context.settings.epoch_interval;
+            if self.scheduler.hash_history.complete() < recon_query.after && context.now < patience
+            {
+                context.wake_by(patience);
+                self.recon_queries.push_back((to, came, recon_query));
+                continue;
+            }
             let (config, partition) = (self.scheduler.config().clone(), context.partition);
             if self.scheduler.outgoing().is_due() {
                 context.wake_by(context.now);
                 self.recon_queries.push_back((to, came, recon_query));
                 continue;
             }
+            let as_of = self.scheduler.as_of();
             let state = self.scheduler.state_mut();
             if recon::must_compile(&recon_query, state, &*context.runtime) {
                 let may_compile = self.recon_compiling.start(context.now);
@@ -28,18 +37,21 @@ impl Running {
                 }
             }
             let for_timers = recon_query.tenant.for_timers(&context.settings.hash_key);
-            match recon::advance(
-                &mut recon_query,
-                state,
-                &config.placement,
-                partition,
-                for_timers,
-                &mut *context.runtime,
-            ) {
-                Ok(()) => {
+            let advanced = recon::check_ids(&mut recon_query, state, as_of).and_then(|()| {
+                recon::advance(
+                    &mut recon_query,
+                    state,
+                    &config.placement,
+                    partition,
+                    for_timers,
+                    &mut *context.runtime,
+                )
+            });
+            match advanced {
+                Ok(work) => {
                     let outgoing = self.scheduler.outgoing_mut();
-                    outgoing.charge(recon_query.allowance.raised_by(2));
-                    outgoing.work += recon_query.allowance.work();
+                    outgoing.charge(recon_query.room.raised_by(2));
+                    outgoing.work += work;
                     recon_query.end_hop();
                     self.relay(to, to.zone(), Relayed::ReconQuery(recon_query), context);
                 }

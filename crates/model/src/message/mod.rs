@@ -16,7 +16,7 @@ pub use consensus::{Consensus, Custody, RaftKind, RaftMessage, RecoveryResponse,
 pub use digests::{Digests, OutputDigest};
 pub use gates::{Ask, Class, Flow, GateId, Grant, Hot, Pace};
 pub use health::{Claim, DiskState, HealthIssue, Payer, ReceiptUse, StuckLocks};
-pub use recon::{ReconQuery, Trip};
+pub use recon::{LeaseStep, ReconCall, ReconQuery, TagLease, Trip};
 use serde::{Deserialize, Serialize};
 pub use sibling::{Retired, RetiredLog, Rows, Sibling};
 pub use watermark::Watermark;
@@ -223,6 +223,8 @@ pub enum Order {
     /// From a gateway to the keeper of some gates, and the reply.
     Asks(Vec<Ask>),
     Grants(Vec<Grant>),
+    /// Between a gateway and the leader of the lane that feeds the tag's partition.
+    TagLease(TagLease),
     /// From a lane's leader to the origin of a batch that holds a sampled request: the batch has
     /// committed, `took` after it arrived. It serves only to [time the stages](crate::stages).
     Committed {

@@ -69,6 +69,10 @@ pub struct GatewayTuning {
     /// A call whose keys have changed under it this many times is refused. A stale run that gets
     /// further than all before it does not count.
     pub max_stale_runs: u32,
+    /// The most calls that are discovered and ordered together.
+    pub max_cohort: usize,
+    /// How often a gateway says that it wants a tag's lease. Three such silences end the lease.
+    pub lease_interval: Duration,
 }
 
 /// The gates that pace and share work, and the queues of requests that are throttled.
@@ -223,6 +227,8 @@ impl GatewayTuning {
             recon_timeout: base.round_trip * 20,
             max_recon_hops: base.limit(256, 2) as u32,
             max_stale_runs: base.limit(24, 3) as u32,
+            max_cohort: base.limit(128, 3),
+            lease_interval: base.round_trip * 4 + base.epoch_interval,
         }
     }
 }

@@ -123,8 +123,9 @@ impl Gateway {
     ) -> bool {
         let slot = handle.slot as usize;
         let request = self.requests.contains(handle).then(|| &self.requests[slot]);
-        // A further copy has the previews of the first.
-        let charge = request.filter(|it| it.copies == 0).and_then(|it| it.charge);
+        // A further copy has the previews of the first, and a cohort must keep its order.
+        let charge =
+            request.filter(|it| it.copies == 0 && it.cohort().is_none()).and_then(|it| it.charge);
         let route = charge.filter(|it| it.flow.class != Class::Heavy).map(|it| it.route);
         let Some(host) = route.filter(|it| it.cadence().is_none()).and_then(|it| it.hint()) else {
             return false;

@@ -13,16 +13,17 @@
 //! admitted at once or takes too long, the call is submitted with the keys found so far and stale
 //! runs find the rest. A query that was not admitted is offered again after each stale run.
 //!
-//! Most buyers who race for a listing find it gone, and need no key beyond those that they declared.
-//! A query would only delay them, and would be out of date for the winner. So a procedure whose
-//! calls usually declare enough gets no query until a call has gone stale twice.
+//! Most buyers who race for a listing end without it, and need no key beyond those that they declared.
+//! A query costs more than a run, and would be out of date for the winner. So a procedure gets no query
+//! unless most of its calls commit with keys that were found, or until two runs of a call have each found more.
+//! A stale run is no reason for a query: delay makes runs stale, and queries add to the delay.
 //!
 //! A query carries the rows that it has read to three replicas at each hop, so the first one stops
 //! at a large value. Only if the call then goes stale does a second query carry such values.
 //!
-//! A call whose keys keep changing is refused in the end. But a stale run that gets further than
-//! every run before it does not count towards that, since it may just be finding the next key. Each
-//! such run is admitted and charged like a new request, and none is sent after the call's deadline.
+//! A stale run that gets further than every run before it may just be finding the next key. Any other has been
+//! *undone* by a write. Calls that undo each other go on in [cohorts](super::cohorts), and one that is undone time after
+//! time is refused in the end. Each run is admitted and charged like a new request, and none is sent after the call's deadline.
 //!
 //! What has been found is partly guessed. If the call turns out too large with it, or would be refused for a
 //! partition that is down or full, all of it is dropped, and a [`Search`] finds the keys that the call really needs.
@@ -32,12 +33,13 @@
 use lockstep_model::{
     Allowance, Event, LogTime, NodeId, PartitionId, Time, Wanted, Zone,
     discovery::{Discovery, Tracing},
-    message::{Message, ReconQuery, Relayed, Trip},
-    txn::{Access, Op},
+    message::{Message, ReconCall, ReconQuery, Relayed, Trip},
+    txn::{Access, Op, ReadWriteSet},
 };
 
 use super::{
     Submission,
+    cohorts::Membership,
     exec_results::LEVELS_PER_RAISE,
     health::Health,
     rehearsals::{Rehearsals, RolledRuns},
@@ -51,6 +53,14 @@ pub struct Recon {
     found: Vec<Access>,
     /// The caller's own accesses, once the submission has others too.
     declared: Option<Vec<Access>>,
+    /// Whether the caller's own accesses are only guesses.
+    is_concealed: bool,
+    /// Whether `found` is all that a query says the call needs, and is to replace the earlier guesses.
+    replaces_guesses: bool,
+    /// Whether a query has found all its keys since its last run.
+    was_complete: bool,
+    /// Set from when it leaves in a cohort, until that copy has run or is throttled.
+    pub cohort: Option<Membership>,
     /// Whether the guesses must go, and no search has begun.
     needs_search: bool,
     search: Option<Search>,
@@ -104,7 +114,7 @@ impl Recon {
             return submission.discovers.then(Box::default);
         }
         let (declared, search) = (Some(Vec::new()), Search::of(submission.txn()));
-        Some(Box::new(Recon { declared, search, ..Recon::default() }))
+        Some(Box::new(Recon { declared, search, is_concealed: true, ..Recon::default() }))
     }
 
     /// Has its runs traced, from the first on.
@@ -121,28 +131,22 @@ impl Recon {
         context: &Context,
     ) -> (ReconQuery, PartitionId) {
         let recon_query = match self.ran_out.take() {
-            Some(recon_query) => ReconQuery { allowance, ran_out: false, ..recon_query },
-            None => {
-                let Op::Call { module, procedure, args, .. } = submission.txn().op else {
-                    unreachable!("only calls discover")
-                };
-                let (hop, known, touched, ran_out) = Default::default();
-                let trip =
-                    if self.met_large_value { Trip::WithAnyValues } else { Trip::WithSmallValues };
-                ReconQuery {
-                    hop,
-                    tenant: submission.caller.tenant,
-                    allowance,
-                    module,
-                    procedure,
-                    args,
-                    wall_ms: context.wall.steady_ms,
-                    known,
-                    touched,
-                    ran_out,
-                    trip,
-                }
+            Some(recon_query) => {
+                ReconQuery { allowance, room: allowance, ran_out: false, ..recon_query }
             }
+            None => ReconQuery {
+                tenant: submission.caller.tenant,
+                allowance,
+                room: allowance,
+                calls: vec![ReconCall { touched: Vec::new(), ..call_of(submission) }],
+                wall_ms: context.wall.steady_ms,
+                trip: if self.met_large_value {
+                    Trip::WithAnyValues
+                } else {
+                    Trip::WithSmallValues
+                },
+                ..ReconQuery::default()
+            },
         };
         // Any partition can make the first run, and one that the call needs anyway is up.
         let needed = submission.partitions.iter().find(|&&it| !submission.does_without(it));
@@ -154,8 +158,8 @@ impl Recon {
     /// Takes a reconnaissance query that has come back.
     pub fn arrived(&mut self, recon_query: ReconQuery, context: &Context) -> Next {
         // These are declared even if a later hop is lost.
-        self.found.clone_from(&recon_query.touched);
-        self.hop = None;
+        self.found.clone_from(&recon_query.calls[0].touched);
+        (self.hop, self.was_complete) = (None, recon_query.trip == Trip::EndedComplete);
         if recon_query.trip == Trip::EndedAtLargeValue {
             (self.met_large_value, self.has_had_query) = (true, false);
             return Next::Submit;
@@ -176,13 +180,38 @@ impl Recon {
         }
     }
 
-    /// Notes a stale run, and returns whether to try again.
+    /// What the last hop touched.
+    pub fn found(&self) -> &[Access] {
+        &self.found
+    }
+
+    /// Takes what its cohort's query has found.
+    pub fn take_forecast(&mut self, call: ReconCall) {
+        self.was_complete = call.cost.is_some();
+        self.replaces_guesses = self.was_complete && !self.is_concealed;
+        (self.found, self.has_had_query) = (call.touched, true);
+    }
+
+    /// A search would get its dropped guesses back. And the time that a call takes must not depend on
+    /// whether its [roll](super::rehearsals) leads to a contended tag.
+    pub fn may_join_cohort(&self) -> bool {
+        self.search.is_none() && !self.needs_search && self.rolled_runs.all == 0
+    }
+
+    /// Whether it has not yet been undone too often.
+    pub fn may_run_again(&self, context: &Context) -> bool {
+        self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs
+    }
+
+    /// Notes a stale run, and returns whether it was undone.
     pub fn went_stale(&mut self, wanted: Wanted, health: &Health, context: &Context) -> bool {
         let gets_further = wanted.is_too_large || Some(wanted.depth) > self.depth;
+        let is_undone =
+            !gets_further || (std::mem::take(&mut self.was_complete) && !wanted.is_too_large);
         self.rolled_runs.for_keys += u32::from(gets_further && self.rolled_runs.all > 0);
         // Each run that is too large halves the guesses, so there are few of those in a row.
         if !wanted.is_too_large {
-            self.is_optimistic &= self.depth.is_none();
+            self.is_optimistic &= self.depth.is_none() || !gets_further;
             self.stale_runs += u32::from(!gets_further);
             self.depth = self.depth.max(Some(wanted.depth));
         }
@@ -196,7 +225,7 @@ impl Recon {
             }
             None => (self.found, self.needs_search) = (wanted.accesses, wanted.is_too_large),
         }
-        self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs
+        is_undone
     }
 
     /// Gives up the guesses, and makes none on this partition. Returns false if the call is known to need it.
@@ -239,7 +268,9 @@ impl Recon {
         if let Some(search) = self.search.as_mut().filter(|_| self.takes_guesses) {
             search.guess(&accesses);
         }
-        accesses.extend_from_slice(&txn.read_write_set.accesses);
+        let replaces_guesses = std::mem::take(&mut self.replaces_guesses);
+        let kept = self.declared.as_ref().filter(|_| replaces_guesses);
+        accesses.extend_from_slice(kept.unwrap_or(&txn.read_write_set.accesses));
         Access::normalize(&mut accesses);
         let needs_search = std::mem::take(&mut self.needs_search) || !fits(&accesses);
         txn.discovery = txn.discovery.of_keys().clone();
@@ -279,41 +310,57 @@ impl Recon {
         Submission::new(&txn, &context.placement, old.wait, old.timeout, old.caller)
     }
 
-    /// All three replicas are asked and the first to answer is used, as for everything else.
     /// `request` is how the gateway will know the query again.
     pub fn send(
         &mut self,
         request: u32,
-        mut recon_query: ReconQuery,
+        recon_query: ReconQuery,
         partition: PartitionId,
         context: &mut Context,
     ) {
-        recon_query.hop = u64::from(context.random.u32(..)) << 32 | u64::from(request);
-        self.hop = Some(Hop { name: recon_query.hop, started: context.now });
+        let name = send_hop(request, recon_query, partition, context);
+        self.hop = Some(Hop { name, started: context.now });
         (self.hops, self.has_had_query) = (self.hops + 1, true);
-        context.counters.count(Event::ReconHop);
-        for via in Zone::ALL {
-            let (from, to) = (context.me, NodeId::Replica(partition, via));
-            context.send(
-                from,
-                Message::Relay {
-                    from,
-                    to,
-                    via,
-                    body: Box::new(Relayed::ReconQuery(recon_query.clone())),
-                },
-            );
-        }
     }
 }
 
-/// Of a query's arguments and all that it has found so far, up to its allowance.
-pub fn carried_bytes(ReconQuery { allowance, args, known, touched, .. }: &ReconQuery) -> usize {
+/// Gives the hop's name, which is random in its high half. All three replicas are asked and the first to answer
+/// is used, as for everything else.
+pub fn send_hop(
+    low_half: u32,
+    mut recon_query: ReconQuery,
+    partition: PartitionId,
+    context: &mut Context,
+) -> u64 {
+    recon_query.hop = u64::from(context.random.u32(..)) << 32 | u64::from(low_half);
+    context.counters.count(Event::ReconHop);
+    for via in Zone::ALL {
+        let (from, to) = (context.me, NodeId::Replica(partition, via));
+        let body = Box::new(Relayed::ReconQuery(recon_query.clone()));
+        context.send(from, Message::Relay { from, to, via, body });
+    }
+    recon_query.hop
+}
+
+/// With the accesses that the submission has so far as a guess at what it will touch.
+pub fn call_of(submission: &Submission) -> ReconCall {
+    let txn = submission.txn();
+    let Op::Call { module, procedure, args, .. } = txn.op else {
+        unreachable!("only calls discover")
+    };
+    let ReadWriteSet { request, accesses, .. } = txn.read_write_set;
+    ReconCall { module, procedure, args, request, touched: accesses, cost: None }
+}
+
+/// Of a query's arguments and all that it has found so far, up to its room.
+pub fn carried_bytes(ReconQuery { room, calls, known, .. }: &ReconQuery) -> usize {
+    let touched = calls.iter().flat_map(|call| &call.touched);
     let keys = known.iter().map(|(access, _)| access).chain(touched).map(|access| &access.key);
     let rows = known.iter().flat_map(|(_, rows)| rows).flat_map(|(key, value)| [key, value]);
-    keys.chain(rows).chain(args).map(|it| it.len()).sum::<usize>().min(allowance.bytes())
+    let args = calls.iter().flat_map(|call| &call.args);
+    keys.chain(rows).chain(args).map(|it| it.len()).sum::<usize>().min(room.bytes())
 }
 
 fn next_partition(recon_query: &ReconQuery, context: &Context) -> Option<PartitionId> {
-    recon_query.missing().next().map(|access| context.placement.partition_of(&access.key))
+    recon_query.missing.first().map(|access| context.placement.partition_of(&access.key))
 }

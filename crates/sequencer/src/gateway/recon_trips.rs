@@ -7,6 +7,7 @@ use lockstep_model::{
 
 use super::{
     Answer, Gateway, Refusal, Submission,
+    cohorts::COHORT_HOP,
     recon::{Next, carried_bytes},
     request::{Request, Stage},
 };
@@ -40,7 +41,9 @@ impl Gateway {
     /// admitted at once. Otherwise the request is offered with the keys that it has.
     #[inline]
     pub(super) fn start_recon_or_offer(&mut self, slot: usize, context: &mut Context) {
-        if self.requests[slot].recon.is_none() || !self.start_recon(slot, context) {
+        if !self.join_cohort(slot, context)
+            && (self.requests[slot].recon.is_none() || !self.start_recon(slot, context))
+        {
             self.offer(slot, context);
         }
     }
@@ -92,6 +95,9 @@ impl Gateway {
 
     pub fn hear_recon_query(&mut self, recon_query: ReconQuery, context: &mut Context) {
         let slot = recon_query.hop as u32;
+        if slot == COHORT_HOP {
+            return self.hear_cohorts_query(recon_query, context);
+        }
         let recon = self.requests.get_mut(slot as usize).and_then(|request| request.recon.as_mut());
         let Some(recon) =
             recon.filter(|recon| recon.hop.is_some_and(|hop| hop.name == recon_query.hop))
@@ -100,6 +106,7 @@ impl Gateway {
         };
         let (next, slot) = (recon.arrived(recon_query, context), slot as usize);
         let goes_on = match next {
+            _ if self.has_found_contended_tag(slot) => false,
             Next::Hop(recon_query, partition) => {
                 let bytes = carried_bytes(&recon_query);
                 self.hop(slot, recon_query, partition, bytes, context)
@@ -122,22 +129,28 @@ impl Gateway {
         let (request, is_complete) = (&mut self.requests[slot], wanted.is_none());
         request.forget_copy(context.now);
         let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
-        let may_go_on =
-            wanted.is_none_or(|it| recon.went_stale(it, &self.admission.health, context));
+        let was_in_cohort = recon.cohort.take().is_some();
+        let is_undone =
+            wanted.is_some_and(|it| recon.went_stale(it, &self.admission.health, context));
+        if is_undone && !was_in_cohort && recon.may_join_cohort() {
+            self.cohorts.conflicts.note_undone(&request.submission, context);
+        }
         self.rehearsals.note_needed(&request.submission, recon.rolled_runs.for_keys, context);
-        if !may_go_on && request.live_copies == 0 {
+        if !is_complete && !recon.may_run_again(context) && request.live_copies == 0 {
             return self.finish(slot, Answer::Refused(Refusal::Stale), context);
         }
         // A query rolls otherwise, and would find nothing for a run that lacked no key.
         let has_had_query = recon.has_had_query || is_complete;
-        if self.declare_found(slot, context) && (has_had_query || !self.start_recon(slot, context))
+        if self.declare_found(slot, context)
+            && !self.join_cohort(slot, context)
+            && (has_had_query || !self.start_recon(slot, context))
         {
             self.offer(slot, context);
         }
     }
 
     pub(super) fn end_recon(&mut self, slot: usize, context: &mut Context) {
-        if self.declare_found(slot, context) {
+        if self.declare_found(slot, context) && !self.join_cohort(slot, context) {
             self.offer(slot, context);
         }
     }

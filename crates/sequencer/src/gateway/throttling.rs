@@ -100,6 +100,7 @@ impl Gateway {
         context: &mut Context,
     ) {
         self.end_charge(slot, context);
+        self.requests[slot].leave_cohort();
         if let Request { recon: Some(recon), live_copies: 0, .. } = &mut self.requests[slot]
             && let Refusal::PartitionUnavailable(partition) | Refusal::DiskFull(partition) =
                 reason.refusal(Duration::ZERO)

@@ -147,6 +147,7 @@ impl Sequencer {
             }
             (Order::Asks(asks), _) => self.gates.hear(from, asks, context.now),
             (Order::Grants(grants), _) => self.gateway.hear_grants(grants, context),
+            (Order::TagLease(lease), _) => self.gateway.hear_lease(from, lease, context),
             (Order::Ran { batch, took }, _) => self.lane.cadences.hear_ran(batch, took),
             (Order::HandedBack(batch), _) => self.gateway.take_back(batch, context),
             (Order::Parts { lane, reader, parts, trimmed }, _) if reader == context.lane => {

@@ -92,10 +92,14 @@ fn a_call_whose_keys_keep_changing_is_refused_after_a_bounded_number_of_runs() {
     // Each move names both partitions, and so is ordered among the call's attempts as it arrives. A
     // local one would follow its epoch's attempt, and two attempts could then have no move between them.
     let both = [0, 1].map(|on| (world.tag_on(PartitionId(on), "moves"), String::new()));
+    // The call's own gateway would hold the moves back for it.
+    let other = NodeId::Sequencer(LaneId(0), Zone(1));
     let move_pointer = |world: &mut World, targets: Range<u32>| {
         for target in targets {
             let pointer = ("{t0}/next".into(), format!("{{t1}}/{target}"));
-            send(world, put(both.clone().into_iter().chain([pointer])));
+            let op = put(both.clone().into_iter().chain([pointer]));
+            let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+            world.submit_once(other, &txn, 10 * SECOND);
             world.run_for(MS);
         }
     };

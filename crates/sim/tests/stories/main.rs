@@ -4,6 +4,7 @@ mod backups;
 mod callable;
 mod catalog;
 mod checkout;
+mod cohorts;
 mod contention;
 mod convoys;
 mod copied_folders;
