@@ -3,6 +3,7 @@
 //! Each fault lasts a given time, and faults may overlap freely. The exception is destroying data:
 //! the promises assume that a majority of each group keeps its own, so see `can_damage`.
 
+use lockstep_model::message::Digests;
 use lockstep_model::{
     NodeId,
     store::{LogId, Promises},
@@ -131,6 +132,28 @@ impl World {
     /// Keeps a sequencer behind on the epochs, while its lane's log goes on.
     pub fn withhold_epochs(&mut self, node: NodeId, span_us: Micros) {
         self.network.epochs_withheld = Some((self.index(node), self.now + span_us));
+    }
+
+    pub fn withhold_digests(&mut self, span_us: Micros) {
+        self.network.digests_withheld_until = self.now + span_us;
+    }
+
+    /// The story is about to have a [rotten row](World::rot_row) lent and used. Replicas may be wrong for this long.
+    pub fn expect_wrong_loan(&mut self, span_us: Micros) {
+        (self.has_lent_rot, self.tainted_until) = (true, self.now + span_us);
+    }
+
+    /// In one seed of 16, a replica now and then seems to have made a wrong row set. No answer is wrong, so every check
+    /// holds while the cluster goes back to its checkpoints, in the middle of the other faults.
+    pub(crate) fn spoil_digests(&mut self, from: usize, report: &mut Digests) {
+        let (second, is_due) = (self.now / crate::SECOND, self.now % crate::SECOND < 100 * MS);
+        let is_drawn = self.scenario.seed % 16 == 5
+            && self.scenario.storm_us > 0
+            && !self.scenario.owes_service;
+        if is_drawn && is_due && !self.healed && (second as usize + from).is_multiple_of(5) {
+            self.has_lent_rot = true;
+            report.by_epoch.iter_mut().for_each(|(_, digest)| digest.row_sets ^= 1 + from as u64);
+        }
     }
 
     pub fn isolate(&mut self, node: NodeId, span_us: Micros) {

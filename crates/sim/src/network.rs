@@ -20,6 +20,8 @@ pub struct Network {
     /// A further delay on every link, and its end.
     pub detour: (Micros, Micros),
     /// A sequencer to which all news of epochs is lost, and until when.
+    /// Until then, no digest of a replica's output arrives.
+    pub digests_withheld_until: Micros,
     pub epochs_withheld: Option<(usize, Micros)>,
 }
 
@@ -50,6 +52,7 @@ impl Network {
             distance_us,
             detour: (0, 0),
             epochs_withheld: None,
+            digests_withheld_until: 0,
         }
     }
 

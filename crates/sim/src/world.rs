@@ -46,6 +46,8 @@ pub struct World {
     pub(crate) wall_clocks: crate::wall_clock::WallClocks,
     /// Whether a replica may have lent a rotten row, so that its loan differs from its siblings'.
     pub(crate) has_lent_rot: bool,
+    /// Until then, replicas may differ from the serial run because of a wrong loan.
+    pub(crate) tainted_until: Micros,
     /// The fingerprint of every other loan, and with `false` of every return: without a page's ended
     /// records, and with them.
     pub(crate) row_sets: lockstep_model::HashMap<(lockstep_model::slice::LoanId, bool), [u64; 2]>,
@@ -192,6 +194,7 @@ impl World {
             healed: false,
             wall_clocks: Default::default(),
             has_lent_rot: false,
+            tainted_until: 0,
             row_sets: Default::default(),
             released_bytes: Default::default(),
             watermarks: vec![Watermark::default(); topology.partitions.into()],

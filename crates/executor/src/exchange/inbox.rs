@@ -170,7 +170,8 @@ impl Inbox {
         oldest_open: Epoch,
         admitted: Epoch,
     ) {
-        for (sent_as, bytes) in LoanId::each(row_sets) {
+        // An empty one only stands for a large one, which comes another way.
+        for (sent_as, bytes) in LoanId::each(row_sets).filter(|it| !it.1.is_empty()) {
             let id = sent_as.renewed().unwrap_or(sent_as);
             if id.epoch > admitted {
                 if self.has_room_early(bytes.len()) {

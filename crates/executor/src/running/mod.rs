@@ -42,8 +42,7 @@ use std::{
 use lockstep_model::{
     Epoch, Event, NodeId, PartitionId, Time, Zone,
     change_log::Holdings,
-    codec::Raw,
-    message::{Leg, Message, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark},
+    message::{Leg, Message, ReconQuery, Relayed, Up, Watermark},
     moves::Wishes,
     slice::LoanId,
     store::{Fault, StateStore},
@@ -438,10 +437,7 @@ impl Running {
                 runs.retain(|_, run| replay::keep_after(old, run));
             }
             if !runs.is_empty() {
-                let runs = runs.iter().map(|(&to, run)| RowSetRun { to, encoded: Raw(run) });
-                let row_sets = RowSets::of(leg, runs);
-                let bytes = row_sets.bytes();
-                self.audience.send(row_sets.into(), bytes, dispatcher, context);
+                self.audience.send_row_sets(leg, runs, dispatcher, context);
             }
         }
         for (origin, exec_results) in exec_results {

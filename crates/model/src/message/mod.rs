@@ -354,7 +354,7 @@ pub enum DepositRoom {
     AnyKeys,
 }
 
-/// What decides a sequencer's place in the pipelines.
+/// What decides a sequencer's rank in its lane.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     /// Whether it assembles the newest epochs, and so has their parts and row sets to pass on.

@@ -22,6 +22,8 @@ pub struct PathTuning {
     pub budget_period: Duration,
     /// Row sets for one peer are joined into a message of up to this size.
     pub max_joined_bytes: usize,
+    /// A larger row set goes straight between replicas. A frame costs about as much as copying this five times.
+    pub max_relayed_bytes: usize,
     /// A link with no frame for this long has none for a message to ride in.
     pub quiet_after: Duration,
     /// A replica that trails gets a batch once in this time, of the epochs that were known as long before.
@@ -73,6 +75,7 @@ impl PathTuning {
             budget_period,
             spare_frames: base.limit(32, 2) as u32,
             max_joined_bytes: base.limit(64 << 10, 256),
+            max_relayed_bytes: base.limit(2 << 10, 64),
             quiet_after: budget_period * 2,
             trail,
             silent_after,

@@ -18,9 +18,7 @@ impl Dispatcher {
 
     /// Whether a replica needs slices that are gone. It can be told so only once all epochs are assembled.
     pub fn has_stranded(&self) -> bool {
-        self.partitions.values().any(|fed| {
-            fed.subscribers.iter().flatten().any(|it| it.is_stranded(fed.slice_buffer.base()))
-        })
+        self.has_stranded
     }
 
     /// Drops the subscribers of other zones. A replica that is fed by nobody tries every dispatcher in turn,
@@ -41,6 +39,17 @@ impl Dispatcher {
     ) {
         self.ask_for_checkpoints(context);
         self.settle_disputes(context);
+        // Most of a follower's turns are for its logs. Its replicas wait for the next batch, and so can their chores.
+        let (released, now) = (context.trail.released(), context.now);
+        if context.trail.is_trailing()
+            && self.settled.is_some_and(|(epoch, until)| epoch == released && now < until)
+        {
+            return context.wake_by(self.settled.map_or(now, |it| it.1));
+        }
+        let wake = std::mem::replace(
+            &mut context.wake,
+            now + context.tuning.sequencer.status.heartbeat_interval,
+        );
         let send_watermarks = context.now >= self.next_watermarks;
         if send_watermarks {
             self.next_watermarks = context.now + watermarks_interval(context);
@@ -48,6 +57,7 @@ impl Dispatcher {
         let newest = chain.get(assembled).filter(|_| send_watermarks);
         let timed =
             newest.filter(|record| chain.config_of(record).is_some_and(|it| it.backup.is_some()));
+        self.has_stranded = false;
         let zones = context.routes.nearest(context.now, &context.tuning.sequencer.status);
         for (&partition, fed) in &mut self.partitions {
             fed.choose_active(
@@ -59,6 +69,7 @@ impl Dispatcher {
             for envelope in &mut fed.subscribers {
                 envelope.take_if(|subscriber| subscriber.has_lapsed(context));
                 let Some(subscriber) = envelope else { continue };
+                self.has_stranded |= subscriber.is_stranded(fed.slice_buffer.base());
                 let is_active = fed.hedge.is_active(subscriber.node.zone());
                 subscriber.feed(&fed.slice_buffer, chain, assembled, head, is_active, context);
                 if subscriber.was_just_fed(context) && subscriber.vouched < self.vouching.through {
@@ -79,5 +90,7 @@ impl Dispatcher {
                 }
             }
         }
+        self.settled = (assembled == released).then_some((released, context.wake));
+        context.wake_by(wake);
     }
 }

@@ -42,6 +42,7 @@ pub struct Ledger {
 pub struct Vouching {
     by_lane: BTreeMap<LaneId, Epoch>,
     pub through: Epoch,
+    has_disputes: bool,
     alarm: Option<Alarm>,
 }
 
@@ -135,6 +136,7 @@ impl Dispatcher {
             && !self.vouching.alarm.as_ref().is_some_and(is_stale)
         {
             fed.ledger.hear(zone, report, context.now);
+            self.vouching.has_disputes |= fed.ledger.dispute.is_some();
         }
     }
 
@@ -166,8 +168,11 @@ impl Dispatcher {
 
     pub(super) fn settle_disputes(&mut self, context: &mut Context) {
         let mut has_spread = false;
-        for (&partition, fed) in &mut self.partitions {
-            has_spread |= fed.ledger.judge(partition, context);
+        if std::mem::take(&mut self.vouching.has_disputes) {
+            for (&partition, fed) in &mut self.partitions {
+                has_spread |= fed.ledger.judge(partition, context);
+                self.vouching.has_disputes |= fed.ledger.dispute.is_some();
+            }
         }
         let now = context.now;
         self.vouching.alarm.take_if(|it| now - it.raised_at > context.tuning.path.alarm_lasts);

@@ -211,7 +211,7 @@ impl Route {
 impl Member {
     fn standing(&self, now: Time, tuning: &StatusTuning) -> Option<Standing> {
         let (standing, at) = self.standing?;
-        // One lost broadcast must not move a pipeline, so any message shows that it still holds.
+        // One lost broadcast must not change a source, so any message shows that it still holds.
         let is_fresh = now - at.max(self.heard_at) < 2 * tuning.report_lifetime;
         (standing.is_feeding && is_fresh && !self.is_silent).then_some(standing)
     }

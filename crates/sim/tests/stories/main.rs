@@ -45,6 +45,7 @@ mod stuck;
 mod tenants;
 mod time_and_config;
 mod timers;
+mod vouching;
 mod waits;
 mod wide;
 mod wide_reads;

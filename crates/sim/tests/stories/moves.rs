@@ -434,8 +434,12 @@ fn a_target_replica_that_has_copied_a_rotten_row_fetches_its_siblings_state() {
     shop.run_for(SECOND, |_| {});
     let world = &mut shop.world;
     world.rot_row(rotten, key.as_bytes());
+    // Its digest would give the rotten replica away before the misled one could ask it.
+    world.withhold_digests(5 * SECOND);
     for zone in Zone::ALL {
         world.cut(misled, NodeId::Sequencer(LaneId(1), zone), 300 * MS);
+        // It misses the active replica's page, and asks the one in its own zone.
+        world.cut(NodeId::Sequencer(LaneId(1), zone), misled, 300 * MS);
     }
     world.move_slots(GATEWAY, [Slot::of_key(key.as_bytes())].into_iter().collect(), PartitionId(1));
     world.demand("it has found its copy wrong", |world| {

@@ -37,7 +37,8 @@ fn a_page_may_be_larger_than_its_targets_inbox() {
     world.lengthen_links(10 * MS, 5 * SECOND);
     world.move_slots(VIA, [slot].into_iter().collect(), TARGET);
     world.demand("the page has room", |world| {
-        world.replica_status(NodeId::Replica(TARGET, Zone(0))).unwrap().inbox_bytes > 200_000
+        let held = |zone| world.replica_status(NodeId::Replica(TARGET, zone)).unwrap().inbox_bytes;
+        Zone::ALL.into_iter().any(|zone| held(zone) > 200_000)
     });
     world.demand_end_of_moves();
     assert_eq!(world.config().placement.partition_of_slot(slot), TARGET);

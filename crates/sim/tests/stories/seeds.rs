@@ -4,16 +4,13 @@ use std::{num::NonZero, thread, time::Duration};
 
 use lockstep_sim::{Incident, Kind, Scenario, Seen, Tally, World, sweep};
 
-/// This may happen only after a rotten row has been lent, which each seed checks for itself. The
-/// seeds need not reach it.
-const ONLY_BY_ROT: &str = "copies_differed";
 /// A donor notices any damage but a row that has rotted along with its witness, and few seeds have
 /// such a row during a transfer. So `a_replica_rejects_the_state_of_a_donor…`, in `faults.rs`,
 /// demands this path, and what must follow from it.
 const BY_A_STORY: &str = "transfer_differed";
 
 /// Few scenarios have what it takes to reach `too_large`, `rot_repaired`, `throttled_busy_catalog`, `note_returned`
-/// or `hurried`. So later seeds that do are played as well. A quarter to a half of them reach their path.
+/// or `trailed`. So later seeds that do are played as well. A quarter to a half of them reach their path.
 const RARE_SCENARIOS: [fn(&Scenario) -> bool; 5] = [
     |it| it.kinds[Kind::Bulk] > 0 && it.request_gap_us < 10_000,
     |it| it.kinds[Kind::BlindWrite] > 3 && expected(it, Incident::SilentRot) > 1.5,
@@ -56,7 +53,7 @@ fn hundreds_of_seeds_pass_and_reach_every_rare_path() {
     }
 
     let counts = sweep.tally.sections().into_iter().flat_map(|(_, counts)| counts);
-    let owed = counts.filter(|(name, _)| ![ONLY_BY_ROT, BY_A_STORY].contains(name));
+    let owed = counts.filter(|(name, _)| *name != BY_A_STORY);
     let missed: Vec<_> = owed.filter(|&(_, count)| count == 0).collect();
     assert_eq!(missed, [], "\n{}", sweep.tally);
 }

@@ -1,0 +1,85 @@
+//! Stories about a replica that lends a wrong row, which then reaches all three replicas of its host.
+
+use std::time::Duration;
+
+use lockstep_model::{
+    Event, LaneId, NodeId, PartitionId, Topology,
+    txn::{Access, Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, Wait};
+use lockstep_sim::{MS, SECOND, Scenario, World};
+
+const TOPOLOGY: Topology = Topology { lanes: 2, partitions: 3 };
+
+/// The caller waits only until the request is saved, so that no wrong outcome reaches it.
+fn save(world: &mut World, accesses: Vec<Access>, op: Op) {
+    let (via, txn) =
+        (world.lane_leader(LaneId(0)).unwrap(), world.seal(Draft { id: None, accesses, op }));
+    let sent = world.submit(via, &txn, Wait::Saved, 5 * SECOND);
+    world.demand("it is saved", |world| world.answer(sent).is_some());
+    assert!(matches!(world.answer(sent), Some(Answer::Saved(_))), "{:?}", world.answer(sent));
+}
+
+/// Makes two rows depend on `source`. Their partition hosts the call, and borrows that row.
+fn stir(world: &mut World, source: &str, tag: &str) {
+    let written = ["a", "b"].map(|it| format!("{tag}{it}"));
+    let accesses =
+        written.iter().map(|it| Access::write(&**it)).chain([Access::read(source)]).collect();
+    let args = [source, &written[0], &written[1]].map(Into::into).into();
+    save(
+        world,
+        accesses,
+        Op::Call { module: "shop".into(), procedure: "stir".into(), args, discover: false },
+    );
+}
+
+/// One replica of partition 0 has a wrong row. Partition 1 borrows it, and partition 2 borrows what that has made of it.
+/// Gives the world once every replica has the serial run's state again, and that replica.
+fn lend_a_wrong_row(zones_from_leader: u32) -> (World, NodeId) {
+    let mut scenario = Scenario { request_gap_us: 3600 * SECOND, ..Scenario::calm(1, TOPOLOGY) };
+    scenario.settings.checkpoint_interval = Duration::from_millis(20);
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    save(
+        &mut world,
+        Vec::new(),
+        Op::Deploy { name: "shop".into(), version: 1, code: "shop".into() },
+    );
+    let [first, second, third] =
+        [0, 1, 2].map(|it| world.tag_on(PartitionId(it), "coins").to_string());
+    let mutations = vec![Mutation::Put((&*first).into(), "a price".into())];
+    save(&mut world, Vec::new(), Op::Update { checks: Vec::new(), mutations });
+    world.run_for(SECOND);
+
+    let zone = world.lane_leader(LaneId(0)).unwrap().zone().plus(zones_from_leader);
+    let rotten = NodeId::Replica(PartitionId(0), zone);
+    world.rot_row(rotten, first.as_bytes());
+    world.crash(rotten, MS);
+    world.run_for(2 * SECOND);
+
+    world.expect_wrong_loan(SECOND / 2);
+    stir(&mut world, &first, &second);
+    stir(&mut world, &format!("{second}a"), &third);
+    world.run_for(3 * SECOND);
+    world.settle();
+    assert!(world.tally().counters.get(Event::CopiesDiffered) > 0);
+    (world, rotten)
+}
+
+#[test]
+fn a_wrong_loan_that_has_spread_over_two_partitions_is_undone_in_all_their_replicas() {
+    let (world, rotten) = lend_a_wrong_row(0);
+    assert!(world.tally().counters.get(Event::RolledBack) >= 8);
+    assert_eq!(
+        world.tally().counters.get(Event::HashesDiffered),
+        0,
+        "{rotten} never wrote a wrong row"
+    );
+}
+
+#[test]
+fn a_wrong_loan_that_nobody_took_stops_only_its_own_replica() {
+    let (world, _) = lend_a_wrong_row(1);
+    assert_eq!(world.tally().counters.get(Event::RolledBack), 0);
+}
