@@ -25,6 +25,8 @@ use lockstep_model::{
     Counters, Digest, HashMap, Time, message::Payer, tag_of, timer, tuning::ExecutorTuning,
 };
 
+use smallvec::SmallVec;
+
 use super::{
     Scheduler, TaskId,
     locks::{Kind, Usage},
@@ -54,7 +56,7 @@ pub struct Loads {
 
 #[derive(Default)]
 struct Waiters {
-    tasks: Vec<TaskId>,
+    tasks: SmallVec<[TaskId; 1]>,
     renewals: Vec<Renewable>,
 }
 
@@ -226,6 +228,7 @@ impl Scheduler {
             self.loads.queues.remove(&ticket.queue);
         }
         let mut renewals = Vec::new();
+        self.performer.state.cache.warm_for(&loaded);
         for loaded in loaded {
             let waiters = self.loads.waiters.remove(&(ticket.queue.payer, loaded.load.clone()));
             let waiters = waiters.expect("the load was requested");

@@ -48,7 +48,7 @@ impl Scheduler {
             group.extend(tasks.take(warming::GROUP.min(max - count)));
             let Some(epoch) = group.first().map(|task| task.epoch) else { break };
             count += group.len();
-            self.warm(group.iter().map(|task| &**task));
+            warming::warm(&mut self.performer.state, group.iter().map(|task| &**task));
             let (mut change, mut finished) = (StateHash::default(), 0);
             for done in group.drain(..).filter_map(|task| self.run_or_queue(task, turn)) {
                 (change, finished) = (change + done, finished + 1);
@@ -89,6 +89,12 @@ impl Scheduler {
             let implicit = self.lock_implicitly(TaskId(self.tasks.vacant_key()), &task);
             let id = self.insert(task, sent, turn.now, turn.replaying);
             self.tasks[id.0].implicit = implicit;
+            // An attempt lists all the cold rows, but not a receipt beside them.
+            let has_receipt =
+                self.tasks[id.0].task.own_request().is_some_and(|it| it.kind.is_chosen());
+            if sent != Sent::Loan && (has_receipt || !matches!(attempt, Some(Err(Need::Load(_))))) {
+                self.prefetch(id);
+            }
             self.ready.push_back(id);
             id
         } else if task.may_lock_implicitly() {
@@ -102,10 +108,11 @@ impl Scheduler {
             self.enqueue(task, sent, turn.now, turn.replaying, turn.counters)
         };
         // Another attempt would only find the same.
-        if let Some(Err(Need::RowSet(row_set))) = attempt
-            && self.ready.pop_back_if(|last| *last == id).is_some()
-        {
-            self.await_row_set(id, row_set);
+        let mut unready = || self.ready.pop_back_if(|last| *last == id).is_some();
+        match attempt {
+            Some(Err(Need::RowSet(row_set))) if unready() => self.await_row_set(id, row_set),
+            Some(Err(Need::Load(loads))) if unready() => self.gather(id, loads, turn.now),
+            _ => {}
         }
         None
     }
@@ -148,6 +155,9 @@ impl Scheduler {
         let blocked: SmallVec<[Blocked; 4]> = acquired.filter_map(Result::err).collect();
         let (is_sum, deposit_keys) = (task.is_sum(), task.deposit_keys());
         self.insert(task, sent, now, replaying);
+        if sent != Sent::Loan {
+            self.prefetch(id);
+        }
         let queued = &mut self.tasks[id.0];
         (queued.locks, queued.ungranted) = (locks, blocked.len());
         if sent == Sent::Nothing && !blocked.is_empty() {
@@ -190,9 +200,6 @@ impl Scheduler {
             storable_bytes: 0,
         }));
         self.stuck.watch(id, self.queued_so_far, now);
-        if sent != Sent::Loan {
-            self.prefetch(id);
-        }
         id
     }
 

@@ -106,7 +106,7 @@ fn read_cold(tags: usize) -> (usize, Vec<Urgency>) {
 
 #[test]
 fn a_read_of_many_cold_keys_is_attempted_again_only_once() {
-    assert_eq!(read_cold(1000).0, 2);
+    assert_eq!(read_cold(1000).0, 1);
 }
 
 #[test]

@@ -17,14 +17,13 @@ use crate::{
 /// How many tasks are warmed together.
 pub const GROUP: usize = 32;
 
-impl Scheduler {
-    /// Warms the rows and records of these tasks.
-    pub(super) fn warm<'a>(&self, tasks: impl Iterator<Item = &'a Task> + Clone) {
-        let State { cache, records, .. } = &self.performer.state;
-        cache.warm(tasks.clone().flat_map(Task::own_tags_with_accesses));
-        records.warm(tasks.filter_map(Task::own_request));
-    }
+/// Warms the rows and records of these tasks.
+pub fn warm<'a>(state: &mut State, tasks: impl Iterator<Item = &'a Task> + Clone) {
+    state.records.warm(tasks.clone().filter_map(Task::own_request));
+    state.cache.warm(tasks.flat_map(Task::own_tags_with_accesses));
+}
 
+impl Scheduler {
     /// Warms a queued task that is about to be attempted, unless that has been done, and with it the
     /// next ones. Those are the ready tasks, and then the ones behind it: of a drop's claims, only one is
     /// ready at a time.
@@ -68,7 +67,7 @@ impl Scheduler {
         burst.fetch();
         self.performer.exchange.inbox.warm(tasks().flat_map(Task::needs));
         // A follower has no rows here but those of the task that it follows.
-        self.warm(cold.iter().map(|(id, _)| &*self.tasks[id.0].task));
+        warm(&mut self.performer.state, cold.iter().map(|(id, _)| &*self.tasks[id.0].task));
     }
 }
 

@@ -58,6 +58,12 @@ impl Coverage {
         self.parts.as_ref().map_or(0, |parts| parts.bytes)
     }
 
+    /// Whether it knows only of single keys, so that any row can be forgotten by itself.
+    #[inline]
+    pub fn has_no_range(&self) -> bool {
+        !self.is_whole && self.parts.as_ref().is_none_or(|parts| parts.ranges.is_empty())
+    }
+
     /// The first key from `key` on that is in no range.
     #[inline]
     pub fn first_gap(&self, key: &Blob) -> Option<Blob> {

@@ -134,9 +134,9 @@ impl Load {
         let stored = |key: &[u8]| joined(&tag, key);
         // A checkpoint may land between reading a stub and its value. The key has been written
         // then, so the cache has its row, and will ignore whatever is loaded for it.
-        let resolve = |key: &[u8], value: &[u8]| match value == layout::STUB {
+        let resolve = |key: &[u8], value: Blob| match *value == *layout::STUB {
             true => store.get(&[&[tag[0] | layout::LARGE], &tag[1..], key].concat()),
-            false => Ok(Some(value.into())),
+            false => Ok(Some(value)),
         };
 
         let (mut rows, mut stopped_at, mut failure) = (Vec::new(), None, None);
@@ -173,7 +173,7 @@ impl Load {
                 stopped_at = Some(first.clone());
             }
             Load::Key(key) => {
-                let value = store.get(&stored(key))?.map(|value| resolve(key, &value));
+                let value = store.get(&stored(key))?.map(|value| resolve(key, value));
                 rows.extend(value.transpose()?.flatten().map(|value| (key.clone(), value)));
                 rows.iter().for_each(|(key, value)| read.add(key, value));
             }
@@ -186,7 +186,7 @@ impl Load {
                 let PageLoad { from, to, direction, rows: wanted } = &**page;
                 store.scan_in(*direction, &stored(from), &stored(to), &mut |key, value| {
                     let key = &key[tag.len()..];
-                    match resolve(key, value) {
+                    match resolve(key, value.into()) {
                         Ok(value) => rows.extend(
                             value.inspect(|it| read.add(key, it)).map(|it| (key.into(), it)),
                         ),
@@ -209,7 +209,7 @@ impl Load {
                         stopped_at = Some(key);
                         return false;
                     }
-                    match resolve(&key, value) {
+                    match resolve(&key, value.into()) {
                         Ok(Some(value)) => {
                             read.add(&key, &value);
                             rows.push((key, value));

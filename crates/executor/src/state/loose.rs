@@ -5,6 +5,8 @@
 
 use lockstep_model::{Blob, limits, range::KeyRange, store::Direction};
 
+use smallvec::SmallVec;
+
 use super::{
     CheckpointNumber, Load, Loaded, Pin,
     coverage::Coverage,
@@ -19,6 +21,8 @@ use super::{
 /// How many more rounds of eviction a tag's updated row survives. It takes about a sixteenth of a tag with one large item.
 const LINGERING_ROUNDS: u8 = 16;
 const MAX_LINGERING_VALUE_BYTES: usize = 128;
+/// A tag that remembers more absent keys than take this much is left to eviction.
+const MAX_THINNED_ABSENT_BYTES: usize = 2 << 10;
 
 #[derive(Default)]
 pub struct Loose {
@@ -31,6 +35,8 @@ pub struct Loose {
     shed_after: u32,
     /// The checksum of the last key whose small value was replaced, and the rounds that it has left.
     updated: (Checksum, u8),
+    /// The checkpoint up to which it has been [thinned](Loose::thin).
+    thinned: CheckpointNumber,
 }
 
 impl Loose {
@@ -60,7 +66,7 @@ impl Loose {
 
     #[inline]
     pub fn bytes(&self) -> usize {
-        size_of::<Loose>() + self.rows.bytes() + self.covered.bytes()
+        size_of::<Loose>() + self.rows.memory_bytes() + self.covered.bytes()
     }
 
     #[inline]
@@ -237,6 +243,34 @@ impl Loose {
             }
         }
         rounds > 0 && self.rows.bytes() > 0
+    }
+
+    /// Whether [`Loose::thin`] has anything to look for, and may.
+    #[inline]
+    pub fn can_thin(&self, settled: CheckpointNumber) -> bool {
+        self.thinned < settled
+            && self.rows.is_short()
+            && self.covered.entry_bytes() <= MAX_THINNED_ABSENT_BYTES
+            && self.covered.has_no_range()
+    }
+
+    /// Forgets the deletions and the longer rows that have been written and then stored, but for the keys that are
+    /// wanted. What a load has brought stays, so no task has to load a key twice.
+    pub fn thin(&mut self, settled: CheckpointNumber, is_wanted: impl Fn(&[u8]) -> bool) {
+        self.thinned = settled;
+        let is_spent = |key: &[u8], stored_by| {
+            (CheckpointNumber(1)..=settled).contains(&stored_by) && !is_wanted(key)
+        };
+        if self.rows.bytes() > MAX_LINGERING_VALUE_BYTES {
+            let spent = self.rows.unopened_from(b"").filter(|row| {
+                let (bytes, stored_by) = row.outline();
+                bytes > MAX_LINGERING_VALUE_BYTES && is_spent(row.key(), stored_by)
+            });
+            for key in SmallVec::<[Blob; 4]>::from_iter(spent.map(|row| row.key().into())) {
+                self.rows.set(self.rows.locate(&key), None);
+            }
+        }
+        self.covered.shed(|key, stored_by| !is_spent(key, stored_by));
     }
 
     /// Forgets all but the keys that `keep` chooses, given the checkpoint that stores each.

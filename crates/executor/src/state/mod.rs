@@ -137,7 +137,9 @@ impl State {
                 true => self.cache.need_prefix(&access.key).err(),
                 false => self.cache.need_or_load(index, &access.key).err(),
             });
-        LoadGroup { loads: first.into_iter().chain(cold).collect(), allowance }
+        let mut loads = Vec::from_iter(first.clone());
+        loads.extend(cold.filter(|load| Some(load) != first.as_ref()));
+        LoadGroup { loads, allowance }
     }
 
     /// Gathers a loan portion by portion, leaving out those that are too large: see [`Portion`].

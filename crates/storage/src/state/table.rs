@@ -8,6 +8,7 @@
 
 use std::{
     borrow::Cow,
+    cell::Cell,
     fs::File,
     io,
     num::NonZero,
@@ -20,7 +21,7 @@ use std::{
     },
 };
 
-use lockstep_model::{Blob, blob, codec, store::Fault};
+use lockstep_model::{Blob, blob, codec, prefetch::prefetch, store::Fault};
 use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 
@@ -33,8 +34,15 @@ use crate::files::{self, damage, disk_fault};
 
 pub const EXTENSION: &str = "sst";
 pub const LINES_PER_PAGE: u32 = 64;
+/// Of a page of the index. Only long keys make one longer.
+const MAX_PREFETCHED_LINES: usize = 32;
 /// A longer block takes too long to copy and check for a reader that must not wait.
 const MAX_QUICK_READ_BYTES: usize = 32 << 10;
+
+thread_local! {
+    /// A new buffer would have to be cleared, and would not be in the processor's cache.
+    static SPARE_BLOCK: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// How far a read may go.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -169,11 +177,16 @@ impl Table {
         if !self.may_have(source, hash)? {
             return Ok(None);
         }
-        let mut bytes = Vec::new();
-        let offset = self.seek(source, Bound::Included(key), &mut bytes)?;
-        let mut entries = self.parse(&bytes)?.entries();
-        let found = entries.find(|it| blob::equal(it.0, key)).map(|it| it.1.map(Blob::from));
-        self.check(&bytes, offset).map(|()| found)
+        let mut bytes = SPARE_BLOCK.take();
+        let found = self.seek(source, Bound::Included(key), &mut bytes).and_then(|offset| {
+            let mut entries = self.parse(&bytes)?.entries();
+            let found = entries.find(|it| blob::equal(it.0, key)).map(|it| it.1.map(Blob::from));
+            self.check(&bytes, offset).map(|()| found)
+        });
+        if bytes.capacity() <= MAX_QUICK_READ_BYTES {
+            SPARE_BLOCK.set(bytes);
+        }
+        found
     }
 
     /// The filter's line for a hash, unchecked, if that is in memory.
@@ -213,6 +226,8 @@ impl Table {
         let mut pointer = self.outline.root;
         for _ in 0..self.outline.index_levels {
             let page = self.page(source, pointer)?;
+            // Each entry says where the next begins, so the search would wait for one line after another.
+            page.chunks(LINE_BYTES).take(MAX_PREFETCHED_LINES).for_each(|it| prefetch(&it[0]));
             let entry = self.parse(&page)?.entries().take_while(|it| is_within(it.0)).last();
             let below = entry.and_then(|(_, value)| codec::decode(value?).ok());
             pointer = below.ok_or_else(|| self.damaged("its index"))?;

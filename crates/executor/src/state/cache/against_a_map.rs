@@ -193,12 +193,16 @@ impl Story {
 
     fn step(&mut self) {
         let mut cold = None;
-        match self.random.u8(..20) {
+        match self.random.u8(..21) {
             0..6 => cold = self.read_and_write().err(),
             6 => cold = self.scan().err(),
             7..15 => _ = self.advance_a_load(),
             15..17 => self.advance_a_checkpoint(),
             17 => self.cache.relocate(3),
+            18 => {
+                let accesses = [Access::write(self.key())];
+                self.cache.warm([(tag_of(&accesses[0].key), &accesses[..])].into_iter());
+            }
             _ => self.cache.evict(|_| Pin::Nothing, |_| false, 8, &mut self.counters),
         }
         self.queued.extend(cold.filter(|_| self.queued.len() < 6));

@@ -9,6 +9,10 @@
 //! overwritten. A load therefore never replaces a cached row, and each written row carries the
 //! number of the checkpoint that will store it.
 //!
+//! Where the rows do not all fit, most of what passes through is items that are sold once. Evicting those would come
+//! back to each tag several times, and miss the processor's cache each time. So a cache that has been full
+//! [thins](Loose::thin) a tag just before its next transaction. A player then keeps one page, with the wallet.
+//!
 //! An allocator keeps small blocks of one size together, and one that is in use holds the memory
 //! around it. So for each byte that the cache allocates, it moves two older ones to new memory. Once it has moved
 //! them all, it rests until it has allocated half as much as it has room for.
@@ -49,6 +53,8 @@ const MIN_PASSES: usize = 32;
 const BYTES_PER_PASS: usize = 256;
 /// For one task, of one loose tag.
 const WARMED_KEYS: usize = 3;
+/// Each key that a tag could forget is held against all the task's accesses.
+const MAX_THINNING_ACCESSES: usize = 16;
 /// In one turn, give or take a chapter of rows.
 const MAX_RELOCATED_BYTES: isize = 1 << 20;
 /// So many packs are fetched into the processor's cache before they are moved.
@@ -84,6 +90,7 @@ pub struct Cache {
     /// Where eviction looks next.
     hand: usize,
     bytes_after_eviction: usize,
+    has_been_full: bool,
     relocation: Relocation,
     /// The checkpoint that will store what is written now.
     current: CheckpointNumber,
@@ -152,6 +159,7 @@ impl Cache {
             ceded_bytes: 0,
             hand: 0,
             bytes_after_eviction: 0,
+            has_been_full: false,
             relocation: Relocation::default(),
             current: CheckpointNumber(1),
             durable: CheckpointNumber(0),
@@ -193,8 +201,9 @@ impl Cache {
 
     /// Has the memory of these tags fetched, all at once. One by one, each trade would wait for a
     /// chain of cache misses; in separate passes over many tags, the processor overlaps them.
-    /// Each tag comes with some accesses, of which the first few are its own.
-    pub fn warm<'a>(&self, tags: impl Iterator<Item = (&'a [u8], &'a [Access])>) {
+    /// Each tag comes with some accesses, of which the first few are its own. It may thin the tags, so no
+    /// transaction may be between its reads and its writes.
+    pub fn warm<'a>(&mut self, tags: impl Iterator<Item = (&'a [u8], &'a [Access])>) {
         let mut hashes = SmallVec::<[_; 128]>::new();
         tags.for_each(|(tag, accesses)| hashes.push((self.hasher.hash_one(tag), accesses)));
         let mut burst = Burst::new();
@@ -218,6 +227,9 @@ impl Cache {
             }
         });
         burst.fetch();
+        if loose_tags.is_empty() {
+            return;
+        }
         loose_tags.iter().for_each(|(rows, _)| rows.prefetch_list(&mut burst));
         burst.fetch();
         for &(rows, accesses) in &loose_tags {
@@ -227,6 +239,23 @@ impl Cache {
             }
         }
         burst.fetch();
+        drop(loose_tags);
+        if self.has_been_full {
+            places.iter().for_each(|&(at, accesses)| self.thin(at, accesses));
+        }
+    }
+
+    #[inline]
+    fn thin(&mut self, at: usize, accesses: &[Access]) {
+        let settled = self.settled();
+        if let Contents::Loose(loose) = &mut self.groups[at].contents
+            && accesses.len() <= MAX_THINNING_ACCESSES
+            && loose.can_thin(settled)
+        {
+            self.bytes -= loose.bytes();
+            loose.thin(settled, |key| accesses.iter().any(|it| it.covers(key)));
+            self.bytes += loose.bytes();
+        }
     }
 
     #[inline]
@@ -373,6 +402,15 @@ impl Cache {
         }
     }
 
+    /// Has the memory fetched that [`Cache::fill`] will need. A disk takes long enough for that to have gone cold.
+    pub fn warm_for(&mut self, loaded: &[Loaded]) {
+        let keys = loaded.iter().filter_map(|it| match &it.load {
+            Load::Key(key) => Some([Access::read(key.clone())]),
+            _ => None,
+        });
+        self.warm(Vec::from_iter(keys).iter().map(|it| (tag_of(&it[0].key), &it[..])));
+    }
+
     pub fn fill(&mut self, loaded: Loaded, started: CheckpointNumber) {
         self.end_load(started);
         self.at_once.forget_miss(self.hasher.hash_one(&loaded.load));
@@ -450,6 +488,7 @@ impl Cache {
             if self.bytes + self.ceded_bytes <= self.limit || passes == 0 {
                 break;
             }
+            self.has_been_full |= self.bytes > self.limit;
             self.hand = (self.hand + 1) % self.groups.places();
             let Some(group) = self.groups.get_mut(self.hand) else { continue };
             // The clock algorithm: a tag that was used since the hand last passed is spared once.

@@ -128,6 +128,35 @@ fn an_idle_players_wallet_outlasts_the_items_in_the_cache_but_not_for_ever() {
 }
 
 #[test]
+fn a_cache_that_has_been_full_forgets_a_players_stored_items_at_the_next_trade() {
+    let key = |name: &str| Blob::from(format!("{{ann}}/{name}"));
+    let known_after_a_trade = |was_full: bool| {
+        let mut cache = Cache::new(0, 1);
+        finish_load(&mut cache, Load::Tag("ann".into()), Some(Blob::default()));
+        cache.limit = if was_full { 0 } else { LIMIT };
+        cache.evict(|_| Pin::SomeKeys, |_| true, usize::MAX, &mut Counters::default());
+        cache.limit = LIMIT;
+        let write = |cache: &mut Cache, name, value: Option<&[u8]>| {
+            finish_load(cache, Load::Key(key(name)), None);
+            cache.write(&key(name), value);
+        };
+        write(&mut cache, "wallet", Some(b"5"));
+        write(&mut cache, "bought", Some(&[7; 250]));
+        write(&mut cache, "offered", Some(&[7; 250]));
+        write(&mut cache, "sold", None);
+        cache.presume(&key("viewed"), &[7; 250]);
+        let (_, checkpoint_number) = cache.take_write_buffer();
+        cache.checkpointed(checkpoint_number);
+        write(&mut cache, "unstored", Some(&[7; 250]));
+        cache.warm([(&b"ann"[..], &[Access::write(key("offered"))][..])].into_iter());
+        ["wallet", "bought", "offered", "sold", "viewed", "unstored"]
+            .map(|name| cache.get(&key(name)).is_ok())
+    };
+    assert_eq!(known_after_a_trade(false), [true; 6]);
+    assert_eq!(known_after_a_trade(true), [true, false, true, false, true, true]);
+}
+
+#[test]
 fn a_busy_tag_does_not_remember_every_empty_prefix_for_ever() {
     let mut cache = Cache::new(LIMIT, 1);
     finish_load(&mut cache, Load::Tag("shop".into()), Some("{shop}/a".into()));
