@@ -165,7 +165,11 @@ fn corrupt(error: impl std::fmt::Display) -> Fault {
 impl Summary {
     /// The format comes first. Before format 19, a 0 did.
     pub(crate) fn encode(&self) -> Bytes {
-        codec::encode_sized(&(codec::FORMAT_VERSION, self)).into()
+        // To learn the exact length, the sent log would have to be compressed twice.
+        let bytes = codec::encoded_len(&(&self.tasks, &self.holdings)) + self.sent_log.bytes();
+        let mut encoded = Vec::with_capacity(bytes + bytes.min(2 * codec::LARGE_BYTES));
+        codec::append(&mut encoded, &(codec::FORMAT_VERSION, self));
+        encoded.into()
     }
 
     fn decode(mut encoded: &[u8]) -> Result<Summary, Fault> {

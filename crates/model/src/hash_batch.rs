@@ -1,13 +1,17 @@
-//! The hashes of sixteen short rows at once. They are exactly those of [`HashKey::of_row`].
+//! The hashes of sixteen rows at once. They are exactly those of [`HashKey::of_row`].
 //!
-//! A typical row fits in one block of BLAKE3, and hashing one block is a long chain of steps that each wait
+//! A typical row fits in one block of BLAKE3, or an item in a few, and hashing one block is a long chain of steps that each wait
 //! for the last. A processor's vector registers can run sixteen such chains side by side. The `blake3` crate
 //! does that only for whole blocks of long inputs, so its compression function is repeated here.
+
+use smallvec::SmallVec;
 
 use crate::{HashKey, StateHash, blob};
 
 const LANES: usize = 16;
 const BLOCK_BYTES: usize = 64;
+/// Of one row. The whole batch takes as many steps as its longest row.
+const MAX_BLOCKS: usize = 8;
 /// Fewer rows are hashed more quickly one by one.
 const MIN_ROWS: usize = 4;
 
@@ -17,15 +21,18 @@ type Blocks = [[u8; BLOCK_BYTES]; LANES];
 /// Rows whose hashes have yet to be computed, each with a label of the caller's.
 pub struct HashBatch<Label> {
     key: HashKey,
-    blocks: Box<Blocks>,
+    /// The rows' first blocks, then their second, and so on.
+    blocks: Box<[Blocks; MAX_BLOCKS]>,
     lengths: Lanes,
+    /// How many the longest row has.
+    depth: usize,
     labels: Vec<Label>,
 }
 
 impl<Label> HashBatch<Label> {
     pub fn new(key: HashKey) -> HashBatch<Label> {
-        let blocks = Box::new([[0; BLOCK_BYTES]; LANES]);
-        HashBatch { key, blocks, lengths: [0; LANES], labels: Vec::with_capacity(LANES) }
+        let blocks = Box::new([[[0; BLOCK_BYTES]; LANES]; MAX_BLOCKS]);
+        HashBatch { key, blocks, lengths: [0; LANES], depth: 1, labels: Vec::with_capacity(LANES) }
     }
 
     /// Each row's label and hash go to the `done` of this call, of a later one, or of [`HashBatch::flush`].
@@ -60,15 +67,18 @@ impl<Label> HashBatch<Label> {
         mut done: impl FnMut(Label, StateHash),
     ) {
         let (lane, length) = (self.labels.len(), N + first.len() + second.len());
-        if length > BLOCK_BYTES {
+        if length <= BLOCK_BYTES {
+            let block = &mut self.blocks[0][lane];
+            *block = [0; BLOCK_BYTES];
+            block[..N].copy_from_slice(&head);
+            blob::copy(first, &mut block[N..]);
+            blob::copy(second, &mut block[N + first.len()..]);
+        } else if length <= MAX_BLOCKS * BLOCK_BYTES {
             // A copy, so that the head itself stays in a register.
+            self.spread([&{ head }, first, second]);
+        } else {
             return done(label, self.key.hash(&[&{ head }, first, second]));
         }
-        let block = &mut self.blocks[lane];
-        *block = [0; BLOCK_BYTES];
-        block[..N].copy_from_slice(&head);
-        blob::copy(first, &mut block[N..]);
-        blob::copy(second, &mut block[N + first.len()..]);
         self.lengths[lane] = length as u32;
         self.labels.push(label);
         if self.labels.len() == LANES {
@@ -76,33 +86,53 @@ impl<Label> HashBatch<Label> {
         }
     }
 
+    /// Puts a row of several blocks in the next lane.
+    #[inline(never)]
+    fn spread(&mut self, parts: [&[u8]; 3]) {
+        let (mut row, mut length) = ([[0; BLOCK_BYTES]; MAX_BLOCKS], 0);
+        for part in parts {
+            blob::copy(part, &mut row.as_flattened_mut()[length..]);
+            length += part.len();
+        }
+        let (lane, depth) = (self.labels.len(), length.div_ceil(BLOCK_BYTES));
+        self.blocks.iter_mut().zip(&row[..depth]).for_each(|(blocks, it)| blocks[lane] = *it);
+        self.depth = self.depth.max(depth);
+    }
+
     #[inline(never)]
     pub fn flush(&mut self, mut done: impl FnMut(Label, StateHash)) {
-        let HashBatch { key, blocks, lengths, labels } = self;
+        let HashBatch { key, blocks, lengths, depth, labels } = self;
+        let blocks = &blocks[..std::mem::replace(depth, 1)];
         let words = (labels.len() >= MIN_ROWS).then(|| compress(key, blocks, lengths)).flatten();
         for (lane, label) in labels.drain(..).enumerate() {
             let hash = match &words {
                 Some(words) => StateHash(
                     words.iter().rev().fold(0, |hash, word| hash << 32 | u128::from(word[lane])),
                 ),
-                None => key.hash(&[&blocks[lane][..lengths[lane] as usize]]),
+                None => hash_alone(key, blocks, lane, lengths[lane] as usize),
             };
             done(label, hash);
         }
     }
 }
 
-/// The first four words of each block's hash, unless the processor has no vectors that make this worthwhile.
+fn hash_alone(key: &HashKey, blocks: &[Blocks], lane: usize, length: usize) -> StateHash {
+    let parts = (0..length).step_by(BLOCK_BYTES).zip(blocks);
+    let parts = parts.map(|(start, it)| &it[lane][..BLOCK_BYTES.min(length - start)]);
+    key.hash(&SmallVec::<[_; MAX_BLOCKS]>::from_iter(parts))
+}
+
+/// The first four words of each row's hash, unless the processor has no vectors that make this worthwhile.
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code, reason = "there is no safe way to choose instructions at run time")]
-fn compress(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> Option<[Lanes; 4]> {
+fn compress(key: &HashKey, blocks: &[Blocks], lengths: &Lanes) -> Option<[Lanes; 4]> {
     #[target_feature(enable = "avx512f")]
-    fn with_avx512(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> [Lanes; 4] {
-        compress_each(key, &transposed(blocks), lengths)
+    fn with_avx512(key: &HashKey, blocks: &[Blocks], lengths: &Lanes) -> [Lanes; 4] {
+        compress_all(key, blocks, lengths, |it| transposed(it))
     }
     #[target_feature(enable = "avx2")]
-    fn with_avx2(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> [Lanes; 4] {
-        compress_each(key, &transposed(blocks), lengths)
+    fn with_avx2(key: &HashKey, blocks: &[Blocks], lengths: &Lanes) -> [Lanes; 4] {
+        compress_all(key, blocks, lengths, |it| transposed(it))
     }
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the processor has just said that it has these instructions.
@@ -147,25 +177,49 @@ fn transposed(blocks: &Blocks) -> [Lanes; 16] {
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn compress(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> Option<[Lanes; 4]> {
-    let word =
-        |at: usize| std::array::from_fn(|lane| u32::from_le_bytes(blocks[lane].as_chunks().0[at]));
-    cfg!(target_feature = "neon").then(|| compress_each(key, &std::array::from_fn(word), lengths))
+fn compress(key: &HashKey, blocks: &[Blocks], lengths: &Lanes) -> Option<[Lanes; 4]> {
+    use std::array::from_fn;
+    let transposed = |blocks: &Blocks| {
+        from_fn(|at| from_fn(|lane| u32::from_le_bytes(blocks[lane].as_chunks().0[at])))
+    };
+    cfg!(target_feature = "neon").then(|| compress_all(key, blocks, lengths, transposed))
+}
+
+#[inline(always)]
+fn compress_all(
+    key: &HashKey,
+    blocks: &[Blocks],
+    lengths: &Lanes,
+    transposed: impl Fn(&Blocks) -> [Lanes; 16],
+) -> [Lanes; 4] {
+    let mut chained = [[0; LANES]; 8];
+    for (lanes, &word) in chained.iter_mut().zip(key.0.as_chunks().0) {
+        *lanes = [u32::from_le_bytes(word); LANES];
+    }
+    for (blocks, start) in blocks.iter().zip((0..).step_by(BLOCK_BYTES)) {
+        compress_each(&mut chained, &transposed(blocks), lengths, start);
+    }
+    [chained[0], chained[1], chained[2], chained[3]]
 }
 
 /// Plain code for one lane, in a loop that the compiler turns into vector instructions. It does so only if
 /// every index but the lane is a constant, which is why the rounds are macros.
+///
+/// It chains the blocks that begin at `start` into `c`, for the rows that reach so far.
 #[inline(always)]
-fn compress_each(key: &HashKey, words: &[Lanes; 16], lengths: &Lanes) -> [Lanes; 4] {
-    /// The first and last block of a chunk, which is the root, with a key.
-    const FLAGS: u32 = 1 | 2 | 8 | 16;
-    let k: [u32; 8] = std::array::from_fn(|at| u32::from_le_bytes(key.0.as_chunks().0[at]));
-    let mut out = [[0; LANES]; 4];
+fn compress_each(c: &mut [Lanes; 8], words: &[Lanes; 16], lengths: &Lanes, start: u32) {
+    const FIRST: u32 = 1;
+    const LAST_OF_ROOT: u32 = 2 | 8;
+    const KEYED: u32 = 16;
     for lane in 0..LANES {
+        let (rest, full) = (lengths[lane].saturating_sub(start), BLOCK_BYTES as u32);
+        let flags = KEYED
+            | if start == 0 { FIRST } else { 0 }
+            | if rest <= full { LAST_OF_ROOT } else { 0 };
         #[rustfmt::skip]
         let mut v = [
-            k[0], k[1], k[2], k[3], k[4], k[5], k[6], k[7],
-            0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a, 0, 0, lengths[lane], FLAGS,
+            c[0][lane], c[1][lane], c[2][lane], c[3][lane], c[4][lane], c[5][lane], c[6][lane], c[7][lane],
+            0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a, 0, 0, rest.min(full), flags,
         ];
         macro_rules! half {
             ($a:literal $b:literal $c:literal $d:literal, $word:expr, $first:literal, $second:literal) => {
@@ -188,11 +242,14 @@ fn compress_each(key: &HashKey, words: &[Lanes; 16], lengths: &Lanes) -> [Lanes;
             )*};
         }
         rounds!(0 1 2 3 4 5 6);
-        for word in 0..4 {
-            out[word][lane] = v[word] ^ v[word + 8];
+        let changed = u32::from(rest > 0).wrapping_neg();
+        macro_rules! chain {
+            ($($word:literal)*) => {$(
+                c[$word][lane] ^= (c[$word][lane] ^ v[$word] ^ v[$word + 8]) & changed;
+            )*};
         }
+        chain!(0 1 2 3 4 5 6 7);
     }
-    out
 }
 
 /// Which word of the block a round uses in some place.
@@ -211,7 +268,7 @@ mod tests {
         #[test]
         fn each_row_gets_the_hash_that_it_has_alone(
             secret in any::<[u8; 8]>(),
-            runs in vec(vec([vec(any::<u8>(), 0..40), vec(any::<u8>(), 0..40)], 0..40), 1..4),
+            runs in vec(vec([vec(any::<u8>(), 0..40), prop_oneof![vec(any::<u8>(), 0..40), vec(any::<u8>(), 0..540)]], 0..40), 1..4),
         ) {
             let hash_key = HashKey::derive(&secret);
             let mut batch = HashBatch::new(hash_key);

@@ -18,10 +18,12 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 /// Fetches the lines after the first.
 #[inline(always)]
 fn fetch_rest(start: *const i8, bytes: usize) {
-    let last = bytes.min(MAX_BYTES).saturating_sub(1);
-    (1..last.div_ceil(LINE_BYTES))
-        .for_each(|line| fetch_line(start.wrapping_add(line * LINE_BYTES)));
-    fetch_line(start.wrapping_add(last));
+    let (mut line, end) =
+        (start.map_addr(|it| it | (LINE_BYTES - 1)), start.wrapping_add(bytes.min(MAX_BYTES)));
+    while line.wrapping_add(1) < end {
+        line = line.wrapping_add(LINE_BYTES);
+        fetch_line(line);
+    }
 }
 
 /// Many values to be fetched together.

@@ -197,7 +197,7 @@ impl Exchange {
                 amounts.push((key.clone(), amount_of(value.as_deref())));
                 return None;
             }
-            Some((&key[..], value.as_deref()))
+            Some((key, value.as_deref()))
         }));
         if let Some((request, record)) = lend.request.zip(returned.take_record()) {
             change += state.records.insert(request, record, task.as_of());

@@ -172,7 +172,7 @@ impl Rows for InPlace {
         let mut passed = 0;
         state.cache.write_all(workspace.changes().filter_map(|(key, value)| {
             let Some(source) = run.source_of(key, &mut passed) else {
-                return Some((&key[..], value.map(|it| &it[..])));
+                return Some((key, value.map(|it| &it[..])));
             };
             inbox.get(loan(source)).expect(HERE).write(key, value);
             None

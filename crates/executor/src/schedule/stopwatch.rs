@@ -14,6 +14,7 @@ use super::task::{Duty, Task};
 /// The arrivals of this many feeds are remembered: 20 seconds of epochs at the usual interval. A
 /// slice that has waited longer seems to have arrived with the oldest of them.
 const MAX_ARRIVALS: usize = 4096;
+const RECENT_ARRIVALS: usize = 8;
 
 #[derive(Default)]
 pub struct Stopwatch {
@@ -100,7 +101,12 @@ impl Stopwatch {
 
     /// How long ago the slice of this epoch arrived.
     pub fn age(&self, epoch: Epoch, now: Time) -> Duration {
-        let feed = self.arrivals.partition_point(|&(through, _)| through < epoch);
+        // It is nearly always among the newest, and a search of them all would be a dozen cache misses.
+        let older = self.arrivals.iter().rev().take(RECENT_ARRIVALS).position(|it| it.0 < epoch);
+        let feed = match older {
+            Some(newer) => self.arrivals.len() - newer,
+            None => self.arrivals.partition_point(|&(through, _)| through < epoch),
+        };
         now - self.arrivals.get(feed).map_or(now, |&(_, arrived)| arrived)
     }
 }

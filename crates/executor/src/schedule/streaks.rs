@@ -167,10 +167,7 @@ impl Scheduler {
             streak.advance(member.length, &run.borrowing);
         }
         let changed = rows.own.iter().filter(|row| row.is_changed);
-        self.performer
-            .state
-            .cache
-            .write_all(changed.map(|row| (&row.key[..], row.value.as_deref())));
+        self.performer.state.cache.write_all(changed.map(|row| (row.key, row.value.as_deref())));
         self.performer.exchange.inbox.recycle(rows.loan);
         self.spares.keep(task);
         shares

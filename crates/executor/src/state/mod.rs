@@ -72,7 +72,7 @@ impl State {
     ) -> Result<(), Load> {
         let mut last = None::<cache::TagRows>;
         for (index, access) in accesses.iter().enumerate() {
-            let key = &access.key[..];
+            let key = &access.key;
             if access.is_deposit() {
                 workspace.declare_key(access, None);
             } else if workspace.overfull() {

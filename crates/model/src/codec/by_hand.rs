@@ -32,7 +32,7 @@ impl Txn {
             || Access::read(Blob::default()),
             |access, bytes| {
                 take_blob_over(&mut access.key, bytes)?;
-                take(bytes).map(|rest| (access.prefix, access.kind) = rest)
+                take_mode(bytes).map(|rest| (access.prefix, access.kind) = rest)
             },
         )?;
         *everywhere = take(bytes)?;
@@ -53,9 +53,9 @@ impl Txn {
     /// Frees all but a few small buffers. It is then good only for [`Txn::decode_over`].
     #[inline]
     pub fn clear(&mut self) {
-        clear(&mut self.read_write_set.accesses);
+        clear_unless_small(&mut self.read_write_set.accesses, |access| &access.key);
         match &mut self.op {
-            Op::Call { args, .. } => clear(args),
+            Op::Call { args, .. } => clear_unless_small(args, |arg| arg),
             op => *op = Op::Read,
         }
         self.discovery = Discovery::Declared;
@@ -210,8 +210,16 @@ pub(super) fn take_request(bytes: &mut &[u8]) -> Result<Request, Malformed> {
 
 #[inline(always)]
 pub(super) fn take_access(bytes: &mut &[u8]) -> Result<Access, Malformed> {
-    let (key, (prefix, kind)) = (take_blob(bytes)?, take(bytes)?);
+    let (key, (prefix, kind)) = (take_blob(bytes)?, take_mode(bytes)?);
     Ok(Access { key, prefix, kind })
+}
+
+/// What follows an access's key.
+#[inline(always)]
+fn take_mode(bytes: &mut &[u8]) -> Result<(bool, AccessKind), Malformed> {
+    let Some(rest) = bytes.strip_prefix(&[0, WRITE]) else { return take(bytes) };
+    *bytes = rest;
+    Ok((false, AccessKind::Write))
 }
 
 #[inline(always)]
@@ -273,9 +281,10 @@ fn refill_in_place<T>(
     if count > bytes.len() {
         return Err(postcard::Error::DeserializeUnexpectedEnd.into());
     }
-    items.clear();
-    items.reserve_exact(count);
-    items.resize_with(count, blank);
+    if count != items.len() {
+        items.reserve_exact(count.saturating_sub(items.len()));
+        items.resize_with(count, blank);
+    }
     items.iter_mut().try_for_each(|item| take_over(item, bytes))
 }
 
@@ -292,6 +301,14 @@ pub(super) fn refill<T>(
         items.push(take_item(bytes)?);
     }
     Ok(())
+}
+
+/// The next transaction is likely to have as many items, and can be decoded over these.
+#[inline(always)]
+fn clear_unless_small<T>(items: &mut Vec<T>, string_of: impl Fn(&T) -> &Blob) {
+    if items.capacity() > KEPT_ITEMS || items.iter().any(|it| string_of(it).heap_bytes() > 0) {
+        clear(items);
+    }
 }
 
 #[inline(always)]

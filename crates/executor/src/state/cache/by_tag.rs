@@ -1,7 +1,7 @@
 //! Reading and writing keys. A transaction's keys are sorted, so those of one tag usually come together.
 //! The tag is then found once, and its pack checked once, for all of them.
 
-use lockstep_model::{Slot, blob, tag_of};
+use lockstep_model::{Blob, Slot, blob};
 
 use super::{Cache, Contents};
 use crate::state::{
@@ -11,7 +11,7 @@ use crate::state::{
 };
 
 /// A key and its new value, or `None` to delete it.
-type Write<'a> = (&'a [u8], Option<&'a [u8]>);
+type Write<'a> = (&'a Blob, Option<&'a [u8]>);
 
 /// The cached rows of one tag.
 pub struct TagRows<'cache, 'tag> {
@@ -34,8 +34,8 @@ impl<'cache, 'tag> TagRows<'cache, 'tag> {
         TagRows { tag, rows }
     }
 
-    #[inline]
-    pub fn covers(&self, key: &[u8]) -> bool {
+    #[inline(always)]
+    pub fn covers(&self, key: &Blob) -> bool {
         has_tag(key, self.tag)
     }
 
@@ -49,9 +49,9 @@ impl<'cache, 'tag> TagRows<'cache, 'tag> {
     }
 }
 
-#[inline]
-pub(super) fn has_tag(key: &[u8], tag: &[u8]) -> bool {
-    blob::equal(tag_of(key), tag)
+#[inline(always)]
+pub(super) fn has_tag(key: &Blob, tag: &[u8]) -> bool {
+    blob::equal(key.tag(), tag)
 }
 
 /// The keys must be in the cache. [`RowHashes::take_change`](crate::state::RowHashes::take_change) gives
@@ -59,14 +59,14 @@ pub(super) fn has_tag(key: &[u8], tag: &[u8]) -> bool {
 impl Cache {
     #[inline]
     pub fn write(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.write_all([(key, value)].into_iter());
+        self.write_all([(&key.into(), value)].into_iter());
     }
 
     #[inline]
     pub fn write_all<'a>(&mut self, mut writes: impl Iterator<Item = Write<'a>>) {
         let mut next = writes.next();
         while let Some(first @ (key, _)) = next {
-            let tag = tag_of(key);
+            let tag = key.tag();
             let at = self.touch(tag).expect("a key is gathered before it is written");
             self.groups[at].checkpoint_number = self.current;
             let mut more = || {
@@ -97,6 +97,7 @@ impl Cache {
         let (old_length, before) = (pack.len(), pack.memory_bytes());
         let mut edit = pack.edit();
         while let Some((key, value)) = next {
+            let key = &key[..];
             let short = ShortKey::of(tag, key);
             let (place, old) = edit.locate(short);
             if !edit.can_set(&place, short, value, self.pack_bytes) {

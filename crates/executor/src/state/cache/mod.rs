@@ -233,7 +233,7 @@ impl Cache {
         loose_tags.iter().for_each(|(rows, _)| rows.prefetch_list(&mut burst));
         burst.fetch();
         for &(rows, accesses) in &loose_tags {
-            let (tag, keys) = (tag_of(&accesses[0].key), accesses.iter().map(|it| &it.key));
+            let (tag, keys) = (accesses[0].key.tag(), accesses.iter().map(|it| &it.key));
             for key in keys.take(WARMED_KEYS).take_while(|key| by_tag::has_tag(key, tag)) {
                 rows.prefetch_page(key, &mut burst);
             }
@@ -260,13 +260,14 @@ impl Cache {
 
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Load> {
-        self.rows_of(key)?.get(key)
+        let tag = tag_of(key);
+        TagRows::new(tag, self.contents_of(tag, key)?).get(key)
     }
 
     /// Finds and checks a key's tag once, for reading several of its keys.
     #[inline]
-    pub fn rows_of<'key>(&mut self, key: &'key [u8]) -> Result<TagRows<'_, 'key>, Load> {
-        let tag = tag_of(key);
+    pub fn rows_of<'key>(&mut self, key: &'key Blob) -> Result<TagRows<'_, 'key>, Load> {
+        let tag = key.tag();
         Ok(TagRows::new(tag, self.contents_of(tag, key)?))
     }
 
@@ -408,7 +409,7 @@ impl Cache {
             Load::Key(key) => Some([Access::read(key.clone())]),
             _ => None,
         });
-        self.warm(Vec::from_iter(keys).iter().map(|it| (tag_of(&it[0].key), &it[..])));
+        self.warm(Vec::from_iter(keys).iter().map(|it| (it[0].key.tag(), &it[..])));
     }
 
     pub fn fill(&mut self, loaded: Loaded, started: CheckpointNumber) {
