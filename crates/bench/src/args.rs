@@ -50,6 +50,9 @@ pub struct Args {
     /// The share of claims that come from 100 wallets.
     #[arg(long, default_value_t = 0.0, value_parser = share)]
     pub drop_bots: f64,
+    /// No buyer lives on its drop's partition, as nearly none does in a large cluster.
+    #[arg(long)]
+    pub drop_remote: bool,
     /// Spreads the claims evenly over this many drops, on different partitions as far as there are any.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=500))]
     pub drops: u32,

@@ -71,6 +71,10 @@ pub async fn measure(client: &Client, args: Args) -> Result<Report> {
     let members = crowd::members(&args)?;
     let fresh_name = || std::iter::repeat_with(fastrand::alphanumeric).take(8).collect();
     let placement = client.placement();
+    ensure!(
+        !args.drop_remote || placement.topology().partitions > 1,
+        "--drop-remote needs a cluster of at least two partitions"
+    );
     let names = Names::new(&args.run.clone().unwrap_or_else(fresh_name), share.index);
     let names = names.with_drops(args.drops, &placement).with_crowd_prefix(args.crowd_prefix);
     let total_rate: f64 = traffic::rates(&args).iter().map(|(_, rate)| rate).sum();

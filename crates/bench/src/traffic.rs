@@ -17,7 +17,7 @@ const BUY_BOTS: usize = 500;
 /// The fee wallet is read this often a second, and emptied a tenth as often.
 const FEE_READ_RATE: f64 = 100.0;
 const CROWD_VIEW_WALLETS: usize = 4;
-/// Pairs tried in search of one with something to sell.
+/// Pairs tried in search of one with something to sell, and buyers in search of a remote one.
 const PAIR_TRIES: usize = 100;
 const PAIRS_AT_ONCE: usize = 16;
 /// A buyer with this many items sells instead, or a hot player's hoard would grow without end.
@@ -162,8 +162,15 @@ impl<'a> Drawer<'a> {
                 fee: false,
             },
             Class::Claim => {
-                let buyer = self.hold_buyer(0, DROP_BOTS, self.args.drop_bots);
-                Op::Claim { buyer, drop: self.rng.usize(..self.ledger.names.drops.len()) }
+                let (names, population) = (&self.ledger.names, self.population);
+                let drop = self.rng.usize(..names.drops.len());
+                let host = (self.args.drop_remote)
+                    .then(|| population.placement.partition_of(&names.drop_key(drop)));
+                let buyer = (0..PAIR_TRIES)
+                    .map(|_| self.buyer(0, DROP_BOTS, self.args.drop_bots))
+                    .find(|&it| host.is_none_or(|host| host != population.partition_of(it)))?;
+                self.ledger.account(buyer).hold();
+                Op::Claim { buyer, drop }
             }
             Class::Read => {
                 let player = self.population.one(&mut self.rng);
@@ -185,7 +192,9 @@ impl<'a> Drawer<'a> {
             Class::Buy => {
                 let listing = self.rng.u32(..self.args.listings);
                 let skipped = if self.args.drop_bots_buy { 0 } else { DROP_BOTS };
-                Op::Buy { buyer: self.hold_buyer(skipped, BUY_BOTS, self.args.buy_bots), listing }
+                let buyer = self.buyer(skipped, BUY_BOTS, self.args.buy_bots);
+                self.ledger.account(buyer).hold();
+                Op::Buy { buyer, listing }
             }
             Class::List => self.relist()?,
             Class::Swap => Op::Swap((0..self.args.swap_legs).map(|_| self.leg()).collect()),
@@ -227,14 +236,12 @@ impl<'a> Drawer<'a> {
 
     /// For a `share` of the calls, one of the `bots` players that follow the first `skipped` of the
     /// whole run. Otherwise anyone.
-    fn hold_buyer(&mut self, skipped: usize, bots: usize, share: f64) -> Player {
+    fn buyer(&mut self, skipped: usize, bots: usize, share: f64) -> Player {
         if !self.chance(share) {
-            return self.hold_any(usize::MAX);
+            return self.any(usize::MAX);
         }
         let nth = self.own_bots(skipped) + self.rng.usize(..self.own_bots(bots));
-        let player = self.ledger.nth_player(nth % self.ledger.player_count());
-        self.ledger.account(player).hold();
-        player
+        self.ledger.nth_player(nth % self.ledger.player_count())
     }
 
     fn own_bots(&self, bots: usize) -> usize {
