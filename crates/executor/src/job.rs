@@ -263,8 +263,7 @@ impl Job {
                 Product::Restored(restored.map(Box::new), room, log.holdings(), store.clone())
             }
             Work::Load(groups, ticket) => {
-                let loaded = groups.into_iter().flat_map(|group| group.run(&**store));
-                Product::Loaded(loaded.collect::<Result<_, _>>()?, ticket)
+                Product::Loaded(LoadGroup::run_all(groups, &**store)?, ticket)
             }
             Work::LoadArguments(task, stored) => {
                 Product::ArgumentsLoaded(task, stored.load(&**store)?)

@@ -109,6 +109,13 @@ pub trait StateStore: View {
         None
     }
 
+    /// Has the disk begin on all these keys together. If that helps, it gives a view through which to read them. The
+    /// view reads any key, each as it was at some moment since this call.
+    fn read_ahead(&self, keys: Vec<Blob>) -> Option<Box<dyn View + '_>> {
+        _ = keys;
+        None
+    }
+
     /// Applies all of the writes or none, and returns only once they would survive a power cut.
     /// The keys are strictly ascending. A store that has nothing within their range need never write them again.
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault>;

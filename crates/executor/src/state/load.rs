@@ -9,7 +9,7 @@ use std::hash::{Hash, Hasher};
 use lockstep_model::{
     Allowance, Blob, Row, Size, Slot, limits,
     range::after_key,
-    store::{Direction, Fault, View},
+    store::{Direction, Fault, StateStore, View},
     tag_of,
 };
 use smallvec::SmallVec;
@@ -20,6 +20,8 @@ use super::{RecordLoad, checksum::Checked, layout, receipts::ReceiptKey};
 const TAG_BYTES: usize = 4 << 10;
 /// A seek costs more than this many rows, and a queue is often read one row at a time.
 const MIN_PAGE_ROWS: usize = 8;
+/// Of one group, which may stop long before its last load.
+const MAX_LOADS_AHEAD: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Load {
@@ -123,19 +125,43 @@ impl Load {
         }
     }
 
+    /// What the stored keys of its tag's rows start with.
+    fn stored_tag(&self) -> SmallVec<[u8; 64]> {
+        let tag = self.tag();
+        joined(&layout::tag_head(Slot::of_tag(tag), tag), tag)
+    }
+
+    /// Adds the single keys that it may read of the store.
+    fn add_stored_keys(&self, keys: &mut Vec<Blob>) {
+        match self {
+            Load::Tag(Wanted(key)) => {
+                let tag = self.stored_tag();
+                keys.extend([tag[..].into(), joined(&tag, key)[..].into()]);
+            }
+            Load::Key(key) => {
+                let mut stored = joined(&self.stored_tag(), key);
+                keys.push(stored[..].into());
+                stored[0] |= layout::LARGE;
+                keys.push(stored[..].into());
+            }
+            Load::Receipt(key) => keys.push(key.stored()[..].into()),
+            Load::Record(load) => keys.push(load.chunk_key()),
+            Load::Prefix { .. } | Load::Page(_) => {}
+        }
+    }
+
     pub(super) fn run(
         self,
         store: &dyn View,
         read: &mut Size,
         room: Allowance,
     ) -> Result<Loaded, Fault> {
-        let (store, tag) = (Checked(store), self.tag());
-        let tag = joined(&layout::tag_head(Slot::of_tag(tag), tag), tag);
+        let (store, tag) = (Checked(store), self.stored_tag());
         let stored = |key: &[u8]| joined(&tag, key);
         // A checkpoint may land between reading a stub and its value. The key has been written
         // then, so the cache has its row, and will ignore whatever is loaded for it.
         let resolve = |key: &[u8], value: Blob| match *value == *layout::STUB {
-            true => store.get(&[&[tag[0] | layout::LARGE], &tag[1..], key].concat()),
+            true => store.get(&layout::large_key(&stored(key))),
             false => Ok(Some(value)),
         };
 
@@ -255,6 +281,20 @@ impl LoadGroup {
             Load::Prefix { .. } | Load::Page(_) => limits::TXN_BYTES,
         });
         max_bytes.sum::<usize>().min(self.allowance.bytes())
+    }
+
+    /// Runs a job's groups. Their reads of single keys wait for the disk together.
+    pub fn run_all(groups: Vec<LoadGroup>, store: &dyn StateStore) -> Result<Vec<Loaded>, Fault> {
+        let mut keys = Vec::with_capacity(2 * groups.len());
+        for group in groups.iter().filter(|group| !group.has_scan()) {
+            group.loads.iter().take(MAX_LOADS_AHEAD).for_each(|it| it.add_stored_keys(&mut keys));
+        }
+        let mut loaded = Vec::with_capacity(groups.iter().map(|group| group.loads.len()).sum());
+        let ahead = if keys.is_empty() { None } else { store.read_ahead(keys) };
+        for result in groups.into_iter().flat_map(|it| it.run(ahead.as_deref().unwrap_or(store))) {
+            loaded.push(result?);
+        }
+        Ok(loaded)
     }
 
     /// Gives a result for every load. The first always makes progress.

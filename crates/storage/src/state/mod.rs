@@ -4,7 +4,7 @@
 //! [manifest]. There is no write-ahead log, no memtable and no cache of rows, since the executor has all three.
 //!
 //! - [block], [filter], [table] and [writer] are the files, and the checks that make a read certain.
-//! - [run], [merged] and [version] read many tables as one map.
+//! - [run], [merged] and [version] read many tables as one map, and [ahead] reads many keys together.
 //! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it. [weeding] spares scans the deleted rows,
 //!   and [splicing] keeps the files few.
 //! - [space] says what fits on the disk, and [clearing] helps a commit that does not.
@@ -15,6 +15,7 @@
 //! Invariant: a read that succeeds gives exactly what was last committed, even if a bit of an entry, an index or a
 //! filter has flipped, on the disk or in memory.
 
+mod ahead;
 mod block;
 mod clearing;
 mod compaction;
@@ -435,6 +436,11 @@ impl View for TableStore {
 impl StateStore for TableStore {
     fn get_at_once(&self, key: &[u8]) -> Option<Option<Blob>> {
         self.tree.current().get_from(Source::Memory, key).ok()
+    }
+
+    fn read_ahead(&self, keys: Vec<Blob>) -> Option<Box<dyn View + '_>> {
+        // The ordinary read meets the same fault, if its key is wanted.
+        Some(Box::new(ahead::Ahead::begin(self, keys).ok()?))
     }
 
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {

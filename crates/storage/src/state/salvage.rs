@@ -146,7 +146,8 @@ impl Salvage for Salvaged {
         for (run, from) in self.version.families[family_of(key)].runs()?.take(depth + 1) {
             if from <= key
                 && let Some(table) = run::table_around(run, key)?
-                && table.get(Source::Disk, key, filter::hash_of(key))?.is_some()
+                && table.may_have(Source::Disk, filter::hash_of(key))?
+                && table.get(Source::Disk, key)?.is_some()
             {
                 return Ok(true);
             }

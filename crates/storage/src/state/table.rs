@@ -17,7 +17,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -39,9 +39,17 @@ const MAX_PREFETCHED_LINES: usize = 32;
 /// A longer block takes too long to copy and check for a reader that must not wait.
 const MAX_QUICK_READ_BYTES: usize = 32 << 10;
 
-thread_local! {
-    /// A new buffer would have to be cleared, and would not be in the processor's cache.
-    static SPARE_BLOCK: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+const WOULD_WAIT: Fault = Fault::Disk(String::new());
+
+/// A new buffer would have to be cleared, and would not be in the processor's cache.
+fn with_buffer<T>(read: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    thread_local!(static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    let mut buffer = SPARE.take();
+    let result = read(&mut buffer);
+    if buffer.capacity() <= MAX_QUICK_READ_BYTES {
+        SPARE.set(buffer);
+    }
+    result
 }
 
 /// How far a read may go.
@@ -123,6 +131,33 @@ pub struct Table {
     file: File,
     pages: Box<[OnceLock<Box<[u8]>>]>,
     directory: Arc<Directory>,
+    misses: Misses,
+}
+
+/// How many of a table's latest reads have missed the kernel's cache, out of 248. If most have, a reader that must not wait leaves
+/// the table alone, and the index is searched only once, by a job that [reads ahead](super::ahead).
+#[derive(Default)]
+struct Misses(AtomicU8);
+
+impl Misses {
+    fn note(&self, has_missed: bool) {
+        let share = self.0.load(Relaxed);
+        self.0.store((share - share / 8).saturating_add(31 * u8::from(has_missed)), Relaxed);
+    }
+
+    /// Two in three. A job in vain costs about twice as much as a search in vain.
+    fn are_likely(&self) -> bool {
+        self.0.load(Relaxed) > 165
+    }
+}
+
+#[inline]
+fn is_up_to(key: &[u8], end: Bound<&[u8]>) -> bool {
+    match end {
+        Bound::Included(end) => blob::compare(key, end).is_le(),
+        Bound::Excluded(end) => blob::compare(key, end).is_lt(),
+        Bound::Unbounded => true,
+    }
 }
 
 /// What a table says of a key: a value, or `None` for a deletion.
@@ -144,7 +179,7 @@ impl Table {
         // The kernel would read ahead by megabytes, with every fsync on the disk waiting behind.
         _ = fadvise(&file, 0, None, Advice::Random);
         let pages = (0..outline.pages).map(|_| OnceLock::new()).collect();
-        Table { id, outline, file, pages, directory: directory.clone() }
+        Table { id, outline, file, pages, directory: directory.clone(), misses: Misses::default() }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -172,21 +207,43 @@ impl Table {
         }
     }
 
-    /// `key` is within the table's bounds, and has this [hash](filter::hash_of).
-    pub fn get(&self, source: Source, key: &[u8], hash: u64) -> Result<Option<Found>, Fault> {
-        if !self.may_have(source, hash)? {
-            return Ok(None);
+    /// `key` is within the table's bounds.
+    pub fn get(&self, source: Source, key: &[u8]) -> Result<Option<Found>, Fault> {
+        if source == Source::Memory && self.misses.are_likely() {
+            return Err(WOULD_WAIT);
         }
-        let mut bytes = SPARE_BLOCK.take();
-        let found = self.seek(source, Bound::Included(key), &mut bytes).and_then(|offset| {
-            let mut entries = self.parse(&bytes)?.entries();
+        self.get_in(source, self.block_of(source, key)?, key)
+    }
+
+    /// The block in which a key within the table's bounds would be.
+    pub fn block_of(&self, source: Source, key: &[u8]) -> Result<Pointer, Fault> {
+        self.search_index(source, Bound::Included(key))
+    }
+
+    /// Looks for a key in [its block](Table::block_of).
+    pub fn get_in(
+        &self,
+        source: Source,
+        block: Pointer,
+        key: &[u8],
+    ) -> Result<Option<Found>, Fault> {
+        with_buffer(|bytes| {
+            self.read_block(source, block, Bound::Included(key), bytes)?;
+            let mut entries = self.parse(bytes)?.entries();
             let found = entries.find(|it| blob::equal(it.0, key)).map(|it| it.1.map(Blob::from));
-            self.check(&bytes, offset).map(|()| found)
-        });
-        if bytes.capacity() <= MAX_QUICK_READ_BYTES {
-            SPARE_BLOCK.set(bytes);
+            self.check(bytes, block.offset).map(|()| found)
+        })
+    }
+
+    /// Has the kernel fetch a block, without waiting for it.
+    pub fn begin_read(&self, Pointer { offset, bytes, .. }: Pointer) {
+        match bytes as usize {
+            // Unlike advice, this tells whether the block was cached.
+            bytes @ ..=MAX_QUICK_READ_BYTES => {
+                _ = with_buffer(|buffer| self.read(Source::Memory, offset, bytes, buffer))
+            }
+            bytes => self.read_ahead(offset, bytes),
         }
-        found
     }
 
     /// The filter's line for a hash, unchecked, if that is in memory.
@@ -197,8 +254,9 @@ impl Table {
         page.as_chunks().0.get((line % LINES_PER_PAGE) as usize)
     }
 
+    /// Whether it may have a key with this [hash](filter::hash_of).
     #[inline]
-    fn may_have(&self, source: Source, hash: u64) -> Result<bool, Fault> {
+    pub fn may_have(&self, source: Source, hash: u64) -> Result<bool, Fault> {
         let lines = self.outline.filter_lines;
         let line = filter::line_of(hash, lines);
         let (page, within) = (line / LINES_PER_PAGE, line % LINES_PER_PAGE);
@@ -218,11 +276,12 @@ impl Table {
         end: Bound<&[u8]>,
         bytes: &mut Vec<u8>,
     ) -> Result<u64, Fault> {
-        let is_within = |key: &[u8]| match end {
-            Bound::Included(end) => blob::compare(key, end).is_le(),
-            Bound::Excluded(end) => blob::compare(key, end).is_lt(),
-            Bound::Unbounded => true,
-        };
+        let pointer = self.search_index(source, end)?;
+        self.read_block(source, pointer, end, bytes).map(|()| pointer.offset)
+    }
+
+    fn search_index(&self, source: Source, end: Bound<&[u8]>) -> Result<Pointer, Fault> {
+        let is_within = |key: &[u8]| is_up_to(key, end);
         let mut pointer = self.outline.root;
         for _ in 0..self.outline.index_levels {
             let page = self.page(source, pointer)?;
@@ -232,13 +291,24 @@ impl Table {
             let below = entry.and_then(|(_, value)| codec::decode(value?).ok());
             pointer = below.ok_or_else(|| self.damaged("its index"))?;
         }
+        Ok(pointer)
+    }
+
+    fn read_block(
+        &self,
+        source: Source,
+        pointer: Pointer,
+        end: Bound<&[u8]>,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), Fault> {
+        let is_within = |key: &[u8]| is_up_to(key, end);
         self.read(source, pointer.offset, pointer.bytes as usize, bytes)?;
         // The index is not trusted. The block must show that it is the right one.
         let block = self.parse(bytes)?;
         let begins_within = block.entries().next().is_some_and(|it| is_within(it.0));
         let has_entries = pointer.offset < self.outline.entry_bytes;
         match has_entries && begins_within && !block.next_key.is_some_and(is_within) {
-            true => Ok(pointer.offset),
+            true => Ok(()),
             false => Err(self.damaged("its index or a block")),
         }
     }
@@ -296,18 +366,23 @@ impl Table {
         if offset.saturating_add(length as u64) > self.bytes() {
             return Err(self.damaged("the place of a block"));
         }
-        let would_wait = || Fault::Disk(String::new());
         if source == Source::Memory && length > MAX_QUICK_READ_BYTES {
-            return Err(would_wait());
+            return Err(WOULD_WAIT);
         }
         bytes.resize(length, 0);
         if source == Source::Memory {
             match files::read_cached(&self.file, bytes, offset) {
-                Ok(read) if read == length => return Ok(()),
                 Err(error)
                     if self.directory.is_in_memory
-                        && error.kind() == io::ErrorKind::Unsupported => {}
-                _ => return Err(would_wait()),
+                        && error.kind() == io::ErrorKind::Unsupported =>
+                {
+                    self.misses.note(false)
+                }
+                read => {
+                    let is_cached = read.is_ok_and(|read| read == length);
+                    self.misses.note(!is_cached);
+                    return is_cached.then_some(()).ok_or(WOULD_WAIT);
+                }
             }
         }
         self.file.read_exact_at(bytes, offset).map_err(|error| read_fault(&self.path())(error))
@@ -343,6 +418,10 @@ impl Drop for Table {
 
 #[cfg(test)]
 impl Table {
+    pub fn note_miss(&self) {
+        self.misses.note(true);
+    }
+
     pub fn cached_pages(&mut self) -> impl Iterator<Item = &mut Box<[u8]>> {
         self.pages.iter_mut().filter_map(OnceLock::get_mut)
     }

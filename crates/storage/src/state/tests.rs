@@ -200,7 +200,12 @@ fn assert_reads_like_a_map(mut meddle: impl FnMut(&TableStore, &Rows)) {
                     assert!(found == right, "seed {seed}, {direction:?}: {:?}", found.err());
                 }
             }
-            for key in (0..50).map(|_| any_key(rng)) {
+            let keys = Vec::from_iter((0..50).map(|_| any_key(rng)));
+            let ahead = store.read_ahead(keys[..40].to_vec()).unwrap();
+            for key in keys.iter().step_by(2).chain(&keys) {
+                assert_eq!(ahead.get(key), Ok(rows.get(key).cloned()), "seed {seed}");
+            }
+            for key in keys {
                 assert_eq!(store.get(&key), Ok(rows.get(&key).cloned()), "seed {seed}");
                 assert!(store.get_at_once(&key).is_none_or(|it| it.as_ref() == rows.get(&key)));
             }
@@ -219,6 +224,19 @@ fn filters_show_at_once_that_a_key_is_new_and_a_block_that_cannot_be_read_shows_
     assert_eq!(store.get_at_once(b"/b"), Some(None));
     assert_eq!(store.get_at_once(b"/a"), None);
     assert!(matches!(store.get(b"/a"), Err(Fault::Corrupt(_))));
+}
+
+#[test]
+fn a_table_whose_reads_miss_the_kernels_cache_is_left_to_jobs_until_theirs_hit() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(&dir);
+    commit(&store, ["/a", "/c"].map(|key| (key.into(), Some("value".into()))));
+    store.get(b"/a").unwrap();
+    let at_first = store.get_at_once(b"/a");
+    store.tree.current().tables().for_each(|table| (0..12).for_each(|_| table.note_miss()));
+    assert_eq!([b"/a", b"/b"].map(|key| store.get_at_once(key)), [None, Some(None)]);
+    store.read_ahead(vec!["/a".into(); 4]).unwrap();
+    assert_eq!(store.get_at_once(b"/a"), at_first);
 }
 
 /// An old table, and a newer one of three blocks that replaces, deletes and adds rows.

@@ -188,6 +188,17 @@ impl Version {
     }
 
     pub fn get_from(&self, source: Source, key: &[u8]) -> Result<Option<Blob>, Fault> {
+        self.find_in_tables(source, key, |table| table.get(source, key)).map(Option::flatten)
+    }
+
+    /// Looks in the tables whose filters admit the key, newest first, until `look` finds something.
+    #[inline]
+    pub fn find_in_tables<T>(
+        &self,
+        source: Source,
+        key: &[u8],
+        mut look: impl FnMut(&Arc<Table>) -> Result<Option<T>, Fault>,
+    ) -> Result<Option<T>, Fault> {
         let hash = filter::hash_of(key);
         // Each filter is a cache miss, so all are fetched together.
         let (mut tables, mut lines) = (SmallVec::<[_; 32]>::new(), Burst::new());
@@ -201,7 +212,9 @@ impl Version {
         }
         lines.fetch();
         for table in tables {
-            if let Some(found) = table.get(source, key, hash)? {
+            if table.may_have(source, hash)?
+                && let found @ Some(_) = look(table)?
+            {
                 return Ok(found);
             }
         }

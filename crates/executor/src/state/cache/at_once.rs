@@ -27,7 +27,7 @@ const MAX_KEYS: usize = 8;
 const LOOK_MICROS: usize = 1;
 const BLOCK_MICROS: usize = 4;
 const BYTES_PER_MICRO: usize = 1024;
-/// A miss makes the kernel begin to read the block.
+/// A miss may make the kernel begin to read the block.
 const MISS_MICROS: usize = 30;
 const MISSES: usize = 256;
 
