@@ -264,22 +264,26 @@ mod tests {
 
     use super::*;
 
+    fn value() -> impl Strategy<Value = Vec<u8>> {
+        prop_oneof![vec(any::<u8>(), 0..40), vec(any::<u8>(), 0..540)]
+    }
+
     proptest! {
         #[test]
         fn each_row_gets_the_hash_that_it_has_alone(
             secret in any::<[u8; 8]>(),
-            runs in vec(vec([vec(any::<u8>(), 0..40), prop_oneof![vec(any::<u8>(), 0..40), vec(any::<u8>(), 0..540)]], 0..40), 1..4),
+            runs in vec(vec((vec(any::<u8>(), 0..40), value()), 0..40), 1..4),
         ) {
             let hash_key = HashKey::derive(&secret);
             let mut batch = HashBatch::new(hash_key);
             for rows in runs {
                 let mut hashes = Vec::new();
-                for (at, [key, value]) in rows.iter().enumerate() {
+                for (at, (key, value)) in rows.iter().enumerate() {
                     batch.push((key, value), at, |at, hash| hashes.push((at, hash)));
                 }
                 batch.flush(|at, hash| hashes.push((at, hash)));
                 hashes.sort_by_key(|(at, _)| *at);
-                let alone = rows.iter().map(|[key, value]| hash_key.of_row(key, value));
+                let alone = rows.iter().map(|(key, value)| hash_key.of_row(key, value));
                 prop_assert_eq!(hashes, Vec::from_iter(alone.enumerate()));
             }
         }

@@ -88,7 +88,7 @@ impl Call {
         self.strings.all.shrink_to(KEPT_HANDLES);
         self.strings.bytes = 0;
         self.buffers = Vec::new();
-        self.scratch.truncate(lockstep_model::limits::KEY_BYTES);
+        self.scratch.clear();
         self.scratch.shrink_to(lockstep_model::limits::KEY_BYTES);
         self.last_key = NONE;
     }
@@ -154,8 +154,10 @@ impl Strings {
     #[inline(always)]
     pub fn add_front(&mut self, bytes: &[u8], length: usize) -> Result<Handle> {
         self.reserve_handle()?;
-        self.all.push_mut(Blob::default()).set_to_front(bytes, length);
-        Ok(self.all.len() as Handle)
+        let count = self.all.len();
+        self.all.resize_with(count + 1, Blob::default);
+        self.all[count].set_to_front(bytes, length);
+        Ok(count as Handle + 1)
     }
 
     #[inline]

@@ -12,7 +12,7 @@
 //! Invariants: a tag that has a stored pack has no other stored row, and is cached whole or not at all. A
 //! cached pack is checked whenever a transaction turns to it, to read or to write.
 
-use std::ops::Range;
+use std::{cmp::Ordering, ops::Range};
 
 use lockstep_model::{blob, tag_of};
 use smallvec::SmallVec;
@@ -93,27 +93,8 @@ pub fn rows<'a>(
 
 #[inline]
 pub fn get<'a>(pack: &'a [u8], key: ShortKey) -> Option<&'a [u8]> {
-    find(pack, key).map(|(_, value)| value)
-}
-
-/// The place and the value of a key's row. Most rows are told apart by their headers or their last bytes.
-#[inline(always)]
-fn find<'a>(pack: &'a [u8], key: ShortKey) -> Option<(Place, &'a [u8])> {
-    let mut rest = pack;
-    while let Some((&[key_bytes, word @ ..], row)) = rest.split_first_chunk::<HEADER_BYTES>() {
-        let (key_bytes, word) = (usize::from(key_bytes), usize::from(u16::from_le_bytes(word)));
-        let (row, later) = row.split_at_checked(key_bytes + word % (1 << VALUE_LENGTH_BITS))?;
-        if key_bytes == key.bytes.len()
-            && let (other, value) = row.split_at(key_bytes)
-            && other.last() == key.bytes.last()
-            && blob::equal(other, key.bytes)
-            && word >> VALUE_LENGTH_BITS == key.side as usize
-        {
-            return Some((Place(pack.len() - rest.len()..pack.len() - later.len()), value));
-        }
-        rest = later;
-    }
-    None
+    let is_it = |other: ShortKey| blob::equal(other.bytes, key.bytes) && other.side == key.side;
+    short_rows(pack).find(|row| is_it(row.0)).map(|row| row.1)
 }
 
 #[inline]
@@ -220,16 +201,14 @@ impl Edit<'_> {
     /// Also gives the key's value.
     #[inline]
     pub fn locate(&self, key: ShortKey) -> (Place, Option<&[u8]>) {
-        if let Some((place, value)) = find(self.bytes(), key) {
-            return (place, Some(value));
-        }
         let mut start = 0;
         for (other, value) in short_rows(self.bytes()) {
-            if other.side.cmp(&key.side).then_with(|| blob::compare(other.bytes, key.bytes)).is_gt()
-            {
-                break;
+            let end = start + HEADER_BYTES + other.bytes.len() + value.len();
+            match other.side.cmp(&key.side).then_with(|| blob::compare(other.bytes, key.bytes)) {
+                Ordering::Less => start = end,
+                Ordering::Equal => return (Place(start..end), Some(value)),
+                Ordering::Greater => break,
             }
-            start += HEADER_BYTES + other.bytes.len() + value.len();
         }
         (Place(start..start), None)
     }
