@@ -23,11 +23,13 @@ use super::{
     version::Version,
 };
 
+/// A key's block in the newest table that may have it, if any may.
+type Place = Option<(Arc<Table>, Pointer)>;
+
 pub struct Ahead<'a> {
     store: &'a TableStore,
     version: Arc<Version>,
-    /// Each with its block in the newest table that may have it, if any may.
-    keys: Vec<(Blob, Option<(Arc<Table>, Pointer)>)>,
+    keys: Vec<(Blob, Place)>,
     /// They are asked for in their order, but some not at all.
     passed: AtomicUsize,
 }
