@@ -81,6 +81,8 @@ use crate::{
 const MAX_SAMPLED_KEYS: usize = 96;
 /// The same on a disk that is short of room, where a few large rows that were deleted must not be missed.
 const MAX_SAMPLED_KEYS_WHEN_SHORT: usize = 4096;
+/// Several times the highest floor.
+const AMPLE_BYTES: u64 = 2 << 30;
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const WAIT_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -240,6 +242,13 @@ impl TableStore {
         Space::of(dir).map_err(disk_fault(dir))
     }
 
+    /// The same, for a caller that asks only about the floor. Far above that, no file need be looked at.
+    fn space_over_floor(&self) -> Result<Space, Fault> {
+        let dir = &self.tree.directory.path;
+        let rough = Space::at_most(dir).map_err(disk_fault(dir))?;
+        if rough.above_floor() > AMPLE_BYTES { Ok(rough) } else { self.space() }
+    }
+
     /// Tells compaction how much room there is. With less, it lets less lie dead, and takes no rest.
     fn fit_to(&self, space: &Space) -> Usage {
         let mut state = self.tree.state();
@@ -292,7 +301,7 @@ impl TableStore {
         let (dir, mut has_waited) = (&self.tree.directory.path, false);
         let mut damaged = Vec::new();
         while self.tree.is_patient.load(Relaxed) {
-            let space = self.space()?;
+            let space = self.space_over_floor()?;
             if fits(&space) {
                 return Ok(());
             } else if parity::give_way(&self.tree, &mut damaged) {
@@ -325,7 +334,7 @@ impl TableStore {
         clearer: &mut Clearer,
     ) -> Result<(), Fault> {
         // Anyone can delete absent keys, even on a full partition, and a merge would free nothing for those.
-        let is_sparing = self.space()?.is_near_floor();
+        let is_sparing = self.space_over_floor()?.is_near_floor();
         let writes = writes
             .filter(|&(key, value)| !is_sparing || value.is_some() || self.get(key) != Ok(None));
         let mut deletions = weeding::Stretches::default();
@@ -386,7 +395,7 @@ impl TableStore {
                 };
                 self.wait_for_room(clearer, |space| room(space) > 0)?;
                 // Other commits and a merge write too.
-                fitting_bytes = (self.space()?.above_floor() / 8).max(LAST_BYTES / 2);
+                fitting_bytes = (self.space_over_floor()?.above_floor() / 8).max(LAST_BYTES / 2);
             }
             writer.add((key, value))?;
             clearer.written_bytes += block::entry_bytes((key, value)) as u64;
@@ -534,7 +543,7 @@ impl StateStore for TableStore {
     }
 
     fn overdraft(&self) -> Result<u64, Fault> {
-        Ok(self.space()?.overdraft())
+        Ok(self.space_over_floor()?.overdraft())
     }
 
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
