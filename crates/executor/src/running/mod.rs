@@ -358,7 +358,7 @@ impl Running {
             } else if !self.snapshots.is_pausing()
                 && let Some(feed) = self.subscription.pop()
             {
-                if !self.scheduler.can_follow(&feed) {
+                if !self.scheduler.frontier().can_follow(&feed) {
                     let after = feed.after;
                     return Err(Fault::Fork(format!(
                         "the slices after epoch {after} go backwards"

@@ -106,7 +106,11 @@ impl Running {
             return Err(Unanswered::NotServing);
         }
         let branches = config.branches_with(newest.as_slice(), genesis);
-        Ok(Reply::Branches { branches, left: self.scheduler.left_branches.clone(), admitted })
+        Ok(Reply::Branches {
+            branches,
+            left: self.scheduler.frontier().left_branches.clone(),
+            admitted,
+        })
     }
 
     #[inline]

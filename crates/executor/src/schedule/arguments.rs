@@ -126,7 +126,7 @@ impl Scheduler {
                 deleted.retain(|it| it.position != position);
                 let freed = std::mem::take(&mut queued.storable_bytes);
                 queued.bytes -= freed;
-                self.task_bytes -= freed;
+                self.backlog.bytes -= freed;
                 self.arguments.storable_bytes -= freed;
             }
         }
@@ -171,7 +171,7 @@ impl Scheduler {
         self.arguments.is_loading = false;
         let bytes = queued.task.argument_bytes();
         queued.bytes += bytes;
-        self.task_bytes += bytes;
+        self.backlog.bytes += bytes;
         self.ready.push_front(id);
     }
 }

@@ -22,16 +22,17 @@ impl Scheduler {
                 self.ready.extend(woken.drain(..));
             }
             let has_more = has_more && self.can_queue();
-            let Some(id) = self.can_run().then(|| self.next_ready(has_more)).flatten() else {
-                break;
-            };
+            let (can_run, work_before) = (self.can_run(), self.performer.total_work);
+            let allowance_of = |id: TaskId| self.tasks[id.0].task.allowance();
+            let next = can_run.then(|| self.ready.pop(work_before, has_more, allowance_of));
+            let Some((id, has_long_turn)) = next.flatten() else { break };
+            self.performer.has_long_turn = has_long_turn;
             self.warm_from(id);
             let Queued { task, chain, .. } = &self.tasks[id.0];
             let is_in_chain = chain.is_some();
             if !task.is_in_slice() || self.uncounted.is_some_and(|it| it.0 != task.epoch) {
                 self.count_uncounted();
             }
-            let work_before = self.performer.total_work;
             let Queued { task, sent, ungranted, granted, .. } = &mut self.tasks[id.0];
             assert_eq!(*ungranted, 0, "a task runs only while it holds all its locks");
             self.performer.stopwatch.attempting(task, *granted);
@@ -47,9 +48,12 @@ impl Scheduler {
             } else {
                 FOLLOWERS_PER_TASK
             });
-            self.long.note_attempt(work_before, self.performer.total_work);
-            if !matches!(attempt, Err(Need::Load(_) | Need::LongTurn)) {
-                self.end_gathering(id);
+            self.ready.note_attempt(work_before, self.performer.total_work);
+            if !self.gathering.is_empty() && !matches!(attempt, Err(Need::Load(_) | Need::LongTurn))
+            {
+                let (task_of, wake) =
+                    (|id: TaskId| &*self.tasks[id.0].task, |id| self.ready.push_back(id));
+                self.gathering.leave(id, self.memory.load_bytes, task_of, wake);
             }
             match attempt {
                 Ok(change) => {
@@ -68,7 +72,7 @@ impl Scheduler {
                 }
                 Err(Need::Arguments) => self.request_arguments(id),
                 Err(Need::Move) => {}
-                Err(Need::LongTurn) => self.long.ready.push_back(id),
+                Err(Need::LongTurn) => self.ready.push_long(id),
                 Err(Need::Code) => self.loads.awaiting_code.push(id),
                 Err(Need::Ration) => {
                     turn.counters.count(Event::AwaitedRation);
@@ -84,7 +88,7 @@ impl Scheduler {
             self.tasks.clear();
             self.locks.rewind();
         }
-        self.hash_history.settle(self.admitted.epoch, &self.tuning, |epoch, hashes| {
+        self.hash_history.settle(self.frontier.admitted.epoch, &self.tuning, |epoch, hashes| {
             self.performer.recorder.completed(epoch, hashes.map(|it| it.rows))
         });
     }
@@ -94,7 +98,7 @@ impl Scheduler {
     fn assert_drained(&self) {
         assert!(self.locks.is_empty(), "a lock has outlived its task");
         assert!(
-            self.ready.is_empty() && self.long.ready.is_empty(),
+            !self.ready.has_new() && !self.ready.has_long(),
             "a finished task is still ready to run"
         );
         assert!(self.gathering.is_empty(), "a finished task is still gathering rows");
@@ -102,7 +106,7 @@ impl Scheduler {
         assert!(self.exchange().inbox.awaits_nothing(), "a finished task still awaits a row set");
         assert!(self.ration.is_unclaimed(), "a finished sum still claims a part of the ration");
         assert_eq!(self.state().records.loaded_bytes(), 0, "a receipt has outlived its lock");
-        assert_eq!(self.task_bytes, 0, "finished tasks still count against the budget");
+        assert_eq!(self.backlog.bytes, 0, "finished tasks still count against the budget");
     }
 
     /// The changes of the tasks that have just finished, given all but those of their rows.
@@ -138,9 +142,8 @@ impl Scheduler {
             matches!(task.duty, Duty::Lend(_)),
             "a loan is sent before it ends"
         );
-        self.finished_at = turn.now;
-        self.task_bytes -= *bytes;
-        self.task_work -= u64::from(*work);
+        self.backlog.finished_at = turn.now;
+        self.backlog.remove(1, *bytes, *work);
         self.performer.exchange.inbox.end_booking(id);
         if *stuck {
             self.stuck.freed(task, locks, &self.locks);

@@ -135,8 +135,7 @@ impl Scheduler {
         let (task, count, bytes) = follower.tasks();
         turn.counters.add(Event::Queued, count);
         turn.counters.add(Event::Chained, count);
-        self.task_bytes += count * bytes;
-        self.task_work += count as u64 * u64::from(task.allowance().work());
+        self.backlog.add(count, bytes, task.allowance().work());
         let chain = self.tasks[id.0].chain.as_mut().expect("it has been opened");
         chain.followers.push_back(follower);
         self.chains.followers += count;

@@ -14,8 +14,7 @@ use lockstep_model::{
     message::{Payer, fingerprint},
 };
 
-use super::{Scheduler, Task, TaskId};
-use crate::state::LoadGroup;
+use super::{Task, TaskId};
 
 #[derive(Default)]
 pub struct Gathering {
@@ -70,63 +69,65 @@ impl Gathering {
         full.map(|(&(payer, _), window)| (payer, window.waiting_since))
     }
 
-    fn enter(&mut self, id: TaskId, task: &Task, bytes: usize) {
-        self.windows.entry(window_of(task)).or_default().bytes += bytes;
-        self.places.insert(id, bytes);
-        task.own_tags().for_each(|tag| *self.tags.entry(fingerprint(tag)).or_default() += 1);
-    }
-}
-
-impl Scheduler {
-    /// Asks for a task's cold rows, or has it attempted again when its window has room.
-    pub(super) fn gather(&mut self, id: TaskId, loads: LoadGroup, now: Time) {
-        let (queued, gathering) = (&self.tasks[id.0], &mut self.gathering);
-        if !gathering.places.contains_key(&id) {
-            let bytes = max_held_bytes(&queued.task) + loads.first_load_bytes();
-            let window = gathering.windows.entry(window_of(&queued.task)).or_default();
-            if window.bytes >= self.memory.load_bytes.max(1) {
-                if window.waiting.is_empty() {
-                    window.waiting_since = now;
-                }
-                window.waiting.insert(queued.order, (id, bytes));
-                return;
-            }
-            gathering.enter(id, &queued.task, bytes);
+    /// Says whether the task has a place now. If not, [`Gathering::leave`] wakes it once it has. A window takes
+    /// `max_bytes`, and the task's tags may bring `first_load_bytes` beyond its allowance.
+    pub fn take_place(
+        &mut self,
+        (id, order, task): (TaskId, u64, &Task),
+        first_load_bytes: usize,
+        max_bytes: usize,
+        now: Time,
+    ) -> bool {
+        if self.places.contains_key(&id) {
+            return true;
         }
-        self.request(loads, queued.task.payer(), Some(id));
+        let bytes = max_held_bytes(task) + first_load_bytes;
+        let window = self.windows.entry(window_of(task)).or_default();
+        if window.bytes < max_bytes.max(1) {
+            self.enter(id, task, bytes);
+            return true;
+        }
+        if window.waiting.is_empty() {
+            window.waiting_since = now;
+        }
+        window.waiting.insert(order, (id, bytes));
+        false
     }
 
     /// To be called after any attempt that has lacked no row.
-    #[inline]
-    pub(super) fn end_gathering(&mut self, id: TaskId) {
-        if !self.gathering.is_empty()
-            && let Some(bytes) = self.gathering.places.remove(&id)
-        {
-            self.leave_window(id, bytes);
+    pub fn leave<'a>(
+        &mut self,
+        id: TaskId,
+        max_bytes: usize,
+        task_of: impl Fn(TaskId) -> &'a Task,
+        mut wake: impl FnMut(TaskId),
+    ) {
+        let Some(mut bytes) = self.places.remove(&id) else { return };
+        for tag in task_of(id).own_tags().map(fingerprint) {
+            let count = self.tags.remove(&tag).expect("it was counted");
+            self.tags.extend((count > 1).then_some((tag, count - 1)));
         }
-    }
-
-    fn leave_window(&mut self, id: TaskId, mut bytes: usize) {
-        let (task, gathering) = (&self.tasks[id.0].task, &mut self.gathering);
-        for tag in task.own_tags().map(fingerprint) {
-            let count = gathering.tags.remove(&tag).expect("it was counted");
-            gathering.tags.extend((count > 1).then_some((tag, count - 1)));
-        }
-        let name = window_of(task);
+        let name = window_of(task_of(id));
         loop {
-            let window = gathering.windows.get_mut(&name).expect("the task had a place in it");
+            let window = self.windows.get_mut(&name).expect("the task had a place in it");
             window.bytes -= std::mem::take(&mut bytes);
-            if window.bytes >= self.memory.load_bytes.max(1) {
+            if window.bytes >= max_bytes.max(1) {
                 return;
             }
             let Some((_, (next, bytes))) = window.waiting.pop_first() else {
                 if window.bytes == 0 {
-                    gathering.windows.remove(&name);
+                    self.windows.remove(&name);
                 }
                 return;
             };
-            gathering.enter(next, &self.tasks[next.0].task, bytes);
-            self.ready.push_back(next);
+            self.enter(next, task_of(next), bytes);
+            wake(next);
         }
+    }
+
+    fn enter(&mut self, id: TaskId, task: &Task, bytes: usize) {
+        self.windows.entry(window_of(task)).or_default().bytes += bytes;
+        self.places.insert(id, bytes);
+        task.own_tags().for_each(|tag| *self.tags.entry(fingerprint(tag)).or_default() += 1);
     }
 }

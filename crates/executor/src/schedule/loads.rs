@@ -1,8 +1,4 @@
-//! Gets a task's rows into memory by the time its turn comes, and shares the disk between tenants.
-//!
-//! A task that waited for the disk while it held its locks would delay every task behind it. So a
-//! cold row is requested as soon as its task is queued, and the row is not evicted while it is locked.
-//! Only if locked rows far overfill the cache are they evicted too, unless their task is [gathering](super::gathering).
+//! The loads that are queued or running. It shares the disk between tenants.
 //!
 //! No allowance can pay for a load, because replicas differ in what is cold, and a scan may step over
 //! any number of deleted rows. So each [`Payer`] has its own queues, and a queue may take only as much as is
@@ -20,21 +16,13 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
-use lockstep_model::{
-    Counters, Digest, HashMap, Time, message::Payer, tag_of, timer, tuning::ExecutorTuning,
-};
-
+use lockstep_model::{HashMap, Time, message::Payer, tuning::ExecutorTuning};
 use smallvec::SmallVec;
 
-use super::{
-    Scheduler, TaskId,
-    locks::{Kind, Usage},
-    renewing::Renewable,
-};
+use super::{TaskId, renewing::Renewable};
 use crate::{
     job::Urgency,
-    state::{CheckpointNumber, Load, LoadGroup, Loaded, Pin},
+    state::{Cache, CheckpointNumber, Load, LoadGroup, Loaded},
 };
 
 #[derive(Default)]
@@ -90,10 +78,133 @@ pub struct LoadTicket {
     queue: QueueId,
     job: u64,
     reserved_bytes: usize,
-    started: CheckpointNumber,
+    pub started: CheckpointNumber,
 }
 
 impl Loads {
+    /// Makes sure that these loads are under way. A `waiter` is woken once the first has finished,
+    /// which may show it what to load next. But each attempt looks at all its keys, so it waits for all
+    /// of a great many, or they would take quadratic time.
+    pub fn request(
+        &mut self,
+        (payer, order): (Payer, u64),
+        wanted: LoadGroup,
+        waiter: Option<TaskId>,
+        tuning: &ExecutorTuning,
+    ) {
+        let LoadGroup { loads, allowance } = wanted;
+        let awaited = if loads.len() > tuning.many_loads { loads.len() } else { 1 };
+        self.lacking.extend(waiter.map(|task| (task, awaited)));
+        let mut group = LoadGroup { loads: Vec::new(), allowance };
+        for (index, load) in loads.into_iter().enumerate() {
+            let entry = self.waiters.entry((payer, load.clone()));
+            let is_new = matches!(entry, Entry::Vacant(_));
+            entry.or_default().tasks.extend(waiter.filter(|_| index < awaited));
+            match load {
+                _ if !is_new => {}
+                // These are small, and can run side by side.
+                Load::Tag(_) | Load::Receipt(_) | Load::Record(_) => {
+                    let alone = LoadGroup { loads: vec![load], allowance };
+                    self.enqueue(payer, u64::MAX, alone)
+                }
+                _ => group.loads.push(load),
+            }
+        }
+        // Its task has rows locked in the cache already, so it goes before any that would add more.
+        // The oldest task comes first, or a replica with a backlog would never finish its oldest epoch.
+        if !group.loads.is_empty() {
+            self.enqueue(payer, order, group);
+        }
+    }
+
+    /// The jobs that can start now. The queue that has gone longest without one comes first.
+    pub fn take_jobs(
+        &mut self,
+        cache: &mut Cache,
+        load_bytes: usize,
+        tuning: &ExecutorTuning,
+        now: Time,
+    ) -> Vec<(Vec<LoadGroup>, LoadTicket)> {
+        let mut ids = Vec::from_iter(self.queues.keys().copied());
+        ids.sort_by_key(|id| self.queues[id].latest_job);
+        let mut jobs = Vec::new();
+        for id in ids {
+            let is_long = self.queues[&id].unfinished > tuning.many_loads;
+            let urgency =
+                if id.urgency == Urgency::Load && is_long { Urgency::Bulk } else { id.urgency };
+            while let Some((groups, reserved_bytes)) = self.take_job(id, load_bytes, tuning) {
+                let count = groups.iter().map(|group| group.loads.len()).sum();
+                let started = cache.start_loads(count);
+                let job = self.started_jobs;
+                self.running_since.extend((id.urgency == Urgency::Load).then_some((job, now)));
+                jobs.push((
+                    groups,
+                    LoadTicket { urgency, queue: id, job, reserved_bytes, started },
+                ));
+            }
+            let queue = self.queues.get_mut(&id).expect("it was listed");
+            queue.waiting_since = queue.groups.front().map(|_| queue.waiting_since.unwrap_or(now));
+        }
+        jobs
+    }
+
+    /// Wakes the tasks that a job's loads were the last for, and gives the renewals that waited for any.
+    pub fn end_job(
+        &mut self,
+        loaded: &[Loaded],
+        ticket: LoadTicket,
+        mut wake: impl FnMut(TaskId),
+    ) -> Vec<Renewable> {
+        let queue = self.queues.get_mut(&ticket.queue).expect("it has a running job");
+        queue.running_jobs -= 1;
+        queue.unfinished -= loaded.len();
+        queue.reserved_bytes -= ticket.reserved_bytes;
+        self.running_since.remove(&ticket.job);
+        self.reserved_bytes -= ticket.reserved_bytes;
+        if queue.running_jobs == 0 && queue.groups.is_empty() {
+            self.queues.remove(&ticket.queue);
+        }
+        let mut renewals = Vec::new();
+        for Loaded { load, .. } in loaded {
+            let waiters = self.waiters.remove(&(ticket.queue.payer, load.clone()));
+            let waiters = waiters.expect("the load was requested");
+            renewals.extend(waiters.renewals);
+            for task in waiters.tasks {
+                let lacking = self.lacking.get_mut(&task).expect("it is waiting");
+                *lacking -= 1;
+                if *lacking == 0 {
+                    self.lacking.remove(&task);
+                    wake(task);
+                }
+            }
+        }
+        if self.waiters.is_empty() {
+            assert_eq!(self.reserved_bytes, 0, "a finished load still reserves bytes");
+        }
+        renewals
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn reserved_bytes(&self) -> usize {
+        self.reserved_bytes
+    }
+
+    /// The payers whose loads wait for a job, and since when.
+    pub fn waiting(&self) -> impl Iterator<Item = (Payer, Time)> {
+        self.queues.iter().filter_map(|(id, it)| Some((id.payer, it.waiting_since?)))
+    }
+
+    /// Whether a load other than a scan has been running for this long, or loads have been queueing.
+    pub fn has_awaited_disk_for(&self, span: Duration, now: Time) -> bool {
+        let queues = self.queues.iter().filter(|(id, _)| id.urgency == Urgency::Load);
+        let queueing = queues.filter_map(|(_, queue)| queue.waiting_since);
+        let running = self.running_since.values().next().copied();
+        queueing.chain(running).any(|since| now - since > span)
+    }
+
     /// Drops the renewal unless the load is under way, which it is while there is room to prefetch.
     pub fn resume_after(&mut self, payer: Payer, load: Load, renewable: Renewable) {
         if let Some(waiters) = self.waiters.get_mut(&(payer, load)) {
@@ -109,7 +220,7 @@ impl Loads {
         queue.groups.insert(queue.groups.partition_point(|it| it.0 <= turn), (turn, group));
     }
 
-    fn queued_bytes(&self, payer: Payer) -> usize {
+    pub fn queued_bytes(&self, payer: Payer) -> usize {
         let queue = |urgency| self.queues.get(&QueueId { urgency, payer });
         [Urgency::Load, Urgency::Scan].into_iter().filter_map(queue).map(|it| it.queued_bytes).sum()
     }
@@ -150,197 +261,6 @@ impl Loads {
 
 /// At most 40 queues have a running job, so their own bytes add up to less than the share.
 const OWN_BYTES_DIVISOR: usize = 64;
-
-impl Scheduler {
-    /// Makes sure that these loads are under way. A `waiter` is woken once the first has finished,
-    /// which may show it what to load next. But each attempt looks at all its keys, so it waits for all
-    /// of a great many, or they would take quadratic time.
-    pub fn request(&mut self, wanted: LoadGroup, payer: Payer, waiter: Option<TaskId>) {
-        let order = waiter.map_or(self.queued_so_far, |task| self.tasks[task.0].order);
-        self.request_in(order, wanted, payer, waiter);
-    }
-
-    fn request_in(&mut self, order: u64, wanted: LoadGroup, payer: Payer, waiter: Option<TaskId>) {
-        let LoadGroup { loads, allowance } = wanted;
-        let awaited = if loads.len() > self.tuning.many_loads { loads.len() } else { 1 };
-        self.loads.lacking.extend(waiter.map(|task| (task, awaited)));
-        let mut group = LoadGroup { loads: Vec::new(), allowance };
-        for (index, load) in loads.into_iter().enumerate() {
-            let entry = self.loads.waiters.entry((payer, load.clone()));
-            let is_new = matches!(entry, Entry::Vacant(_));
-            entry.or_default().tasks.extend(waiter.filter(|_| index < awaited));
-            match load {
-                _ if !is_new => {}
-                // These are small, and can run side by side.
-                Load::Tag(_) | Load::Receipt(_) | Load::Record(_) => {
-                    let alone = LoadGroup { loads: vec![load], allowance };
-                    self.loads.enqueue(payer, u64::MAX, alone)
-                }
-                _ => group.loads.push(load),
-            }
-        }
-        // Its task has rows locked in the cache already, so it goes before any that would add more.
-        // The oldest task comes first, or a replica with a backlog would never finish its oldest epoch.
-        if !group.loads.is_empty() {
-            self.loads.enqueue(payer, order, group);
-        }
-    }
-
-    pub fn is_loading(&self) -> bool {
-        !self.loads.queues.is_empty() || !self.gathering.is_empty()
-    }
-
-    /// The jobs that can start now. The queue that has gone longest without one comes first.
-    pub fn take_loads(&mut self, now: Time) -> Vec<(Vec<LoadGroup>, LoadTicket)> {
-        let Scheduler { loads, memory, tuning, performer, .. } = self;
-        let mut ids = Vec::from_iter(loads.queues.keys().copied());
-        ids.sort_by_key(|id| loads.queues[id].latest_job);
-        let mut jobs = Vec::new();
-        for id in ids {
-            let is_long = loads.queues[&id].unfinished > tuning.many_loads;
-            let urgency =
-                if id.urgency == Urgency::Load && is_long { Urgency::Bulk } else { id.urgency };
-            while let Some((groups, reserved_bytes)) = loads.take_job(id, memory.load_bytes, tuning)
-            {
-                let count = groups.iter().map(|group| group.loads.len()).sum();
-                let started = performer.state.cache.start_loads(count);
-                let job = loads.started_jobs;
-                loads.running_since.extend((id.urgency == Urgency::Load).then_some((job, now)));
-                jobs.push((
-                    groups,
-                    LoadTicket { urgency, queue: id, job, reserved_bytes, started },
-                ));
-            }
-            let queue = loads.queues.get_mut(&id).expect("it was listed");
-            queue.waiting_since = queue.groups.front().map(|_| queue.waiting_since.unwrap_or(now));
-        }
-        jobs
-    }
-
-    pub fn loaded(&mut self, loaded: Vec<Loaded>, ticket: LoadTicket, counters: &mut Counters) {
-        let queue = self.loads.queues.get_mut(&ticket.queue).expect("it has a running job");
-        queue.running_jobs -= 1;
-        queue.unfinished -= loaded.len();
-        queue.reserved_bytes -= ticket.reserved_bytes;
-        self.loads.running_since.remove(&ticket.job);
-        self.loads.reserved_bytes -= ticket.reserved_bytes;
-        if queue.running_jobs == 0 && queue.groups.is_empty() {
-            self.loads.queues.remove(&ticket.queue);
-        }
-        let mut renewals = Vec::new();
-        self.performer.state.cache.warm_for(&loaded);
-        for loaded in loaded {
-            let waiters = self.loads.waiters.remove(&(ticket.queue.payer, loaded.load.clone()));
-            let waiters = waiters.expect("the load was requested");
-            renewals.extend(waiters.renewals);
-            for task in waiters.tasks {
-                let lacking = self.loads.lacking.get_mut(&task).expect("it is waiting");
-                *lacking -= 1;
-                if *lacking == 0 {
-                    self.loads.lacking.remove(&task);
-                    self.ready.push_back(task);
-                }
-            }
-            let cache = &mut self.performer.state.cache;
-            let Some(key) = loaded.load.id() else {
-                cache.fill(loaded, ticket.started);
-                continue;
-            };
-            cache.end_load(ticket.started);
-            let is_for_move = matches!(&loaded.load, Load::Record(load) if load.is_for_move);
-            if is_for_move || self.is_id_locked(&key.lock_name()) {
-                self.performer
-                    .state
-                    .records
-                    .fill(loaded.load, loaded.rows.first().map(|(_, record)| &record[..]));
-            }
-        }
-        if self.loads.waiters.is_empty() {
-            assert_eq!(self.loads.reserved_bytes, 0, "a finished load still reserves bytes");
-        }
-        renewals.into_iter().for_each(|renewable| self.resume_renewal(renewable, counters));
-    }
-
-    /// Whether a load other than a scan has been running for this long, or loads have been queueing.
-    pub fn has_awaited_disk_for(&self, span: Duration, now: Time) -> bool {
-        let queues = self.loads.queues.iter().filter(|(id, _)| id.urgency == Urgency::Load);
-        let queueing = queues.filter_map(|(_, queue)| queue.waiting_since);
-        let running = self.loads.running_since.values().next().copied();
-        queueing.chain(running).any(|since| now - since > span)
-    }
-
-    /// The payers that have long wanted more of the disk than their share, ascending.
-    pub fn over_disk_share(&self, now: Time) -> Vec<Payer> {
-        let is_long = |since: Time| now - since > self.tuning.max_load_backlog;
-        let queues = self.loads.queues.iter();
-        let waiting = queues.filter_map(|(id, it)| Some((id.payer, it.waiting_since?)));
-        let long = waiting.chain(self.gathering.waiting()).filter(|&(_, since)| is_long(since));
-        let mut payers = Vec::from_iter(long.map(|(payer, _)| payer));
-        payers.sort_unstable();
-        payers.dedup();
-        payers
-    }
-
-    /// Wakes every task that awaits code. One that needs another build waits again.
-    pub fn build_loaded(&mut self, digest: Digest, code: Bytes) {
-        self.performer.state.catalog.build_loaded(digest, code);
-        self.ready.extend(self.loads.awaiting_code.drain(..));
-    }
-
-    /// Makes room in the cache, keeping what queued tasks need. The cache also gives way to row sets
-    /// that are beyond their shares.
-    pub fn evict(&mut self, counters: &mut Counters) {
-        let is_locked = |key: &[u8]| match self.locks.usage((Kind::Tag, tag_of(key))) {
-            Usage::Implicit(id) => self.tasks[id.0].task.own_accesses().any(|it| it.covers(key)),
-            _ => self.locks.is_used((Kind::Key, key)),
-        };
-        let cache = &mut self.performer.state.cache;
-        cache.ceded_bytes = self.performer.exchange.overdraft_bytes();
-        let is_overfull = cache.excess_bytes() > 2 * self.memory.load_bytes;
-        let pin_of = |tag: &[u8]| match is_overfull && !self.gathering.needs(tag) {
-            true => Pin::Nothing,
-            false => self.locks.pin_of(tag),
-        };
-        let moving = Vec::from_iter(self.move_tasks.next_keys());
-        cache.evict(
-            |tag| match pin_of(tag) {
-                // The queues of timers are read all the time, without locks.
-                Pin::Nothing if timer::is_queue(tag) => Pin::SomeKeys,
-                Pin::Nothing if moving.iter().any(|key| *tag_of(key) == **tag) => Pin::SomeKeys,
-                pin => pin,
-            },
-            |key| is_locked(key) || moving.contains(&key),
-            self.tuning.max_eviction_steps,
-            counters,
-        );
-        cache.relocate(self.tuning.max_eviction_steps);
-        let settled = cache.settled();
-        self.performer.state.records.receipts.settle(settled);
-    }
-
-    /// Starts loading a task's cold rows while it waits for other things. They stay in the cache
-    /// for as long as it waits, so this is not done once such rows have overfilled the cache.
-    pub(super) fn prefetch(&mut self, id: TaskId) {
-        let (task, state) = (&self.tasks[id.0].task, &mut self.performer.state);
-        if state.cache.excess_bytes() + state.records.loaded_bytes() < self.memory.load_bytes
-            && self.loads.reserved_bytes < self.memory.load_bytes
-        {
-            // A loan locks the keys of its users' deposits as written, but lends no row for them.
-            let deposits = task.deposit_keys();
-            let read = task.own_accesses().filter(|it| deposits.binary_search(&it.key).is_err());
-            let receipt = task
-                .own_request()
-                .filter(|it| it.kind.is_chosen())
-                .and_then(|it| state.records.get(it, task.as_of()).err());
-            let cold = state.cold_rows(receipt, read, task.allowance());
-            if !cold.loads.is_empty()
-                && self.loads.queued_bytes(task.payer()) < self.memory.load_bytes
-            {
-                self.request_in(self.tasks[id.0].order, cold, task.payer(), None);
-            }
-        }
-    }
-}
 
 #[cfg(test)]
 mod tests {

@@ -132,7 +132,7 @@ impl Scheduler {
     #[inline]
     pub(super) fn move_tasks_of(&mut self, slice: &Slice) -> Vec<MoveTask> {
         let (moving, config) = (&mut self.performer.moving, &self.performer.config);
-        let moves_horizon = slice.receipts_since > self.receipts_since;
+        let moves_horizon = slice.receipts_since > self.frontier.receipts_since;
         let mut tasks = if moves_horizon { moving.fences(config) } else { Vec::new() };
         if slice.config.is_some() || !slice.move_steps.is_empty() {
             tasks.extend(moving.admit(slice, config, self.move_tasks.me));
@@ -185,8 +185,8 @@ impl Scheduler {
             Some(MoveTask { of, action })
                 if action.locks_slots() && of.purger() != Some(self.move_tasks.me) =>
             {
-                claim(self.queued_so_far, Mode::Exclusive);
-                self.move_tasks.locked.insert(self.queued_so_far, (id, of.slots.clone()));
+                claim(self.backlog.last_order, Mode::Exclusive);
+                self.move_tasks.locked.insert(self.backlog.last_order, (id, of.slots.clone()));
             }
             Some(_) => {}
             None => {

@@ -108,10 +108,13 @@ impl Scheduler {
             self.enqueue(task, sent, turn.now, turn.replaying, turn.counters)
         };
         // Another attempt would only find the same.
-        let mut unready = || self.ready.pop_back_if(|last| *last == id).is_some();
         match attempt {
-            Some(Err(Need::RowSet(row_set))) if unready() => self.await_row_set(id, row_set),
-            Some(Err(Need::Load(loads))) if unready() => self.gather(id, loads, turn.now),
+            Some(Err(Need::RowSet(row_set))) if self.ready.withdraw(id) => {
+                self.await_row_set(id, row_set)
+            }
+            Some(Err(Need::Load(loads))) if self.ready.withdraw(id) => {
+                self.gather(id, loads, turn.now)
+            }
             _ => {}
         }
         None
@@ -180,14 +183,13 @@ impl Scheduler {
         self.performer.stopwatch.queued(&task, now);
         // A sum's work has been counted with its depositors.
         let (bytes, work) = (task.bytes(), if task.is_sum() { 0 } else { task.allowance().work() });
-        self.task_bytes += bytes;
-        self.task_work += u64::from(work);
-        self.queued_so_far += 1;
+        self.backlog.add(1, bytes, work);
+        self.backlog.last_order += 1;
         let id = TaskId(self.tasks.insert(Queued {
             task,
             bytes,
             work,
-            order: self.queued_so_far,
+            order: self.backlog.last_order,
             locks: Claims::new(),
             implicit: ImplicitLocks::new(),
             chain: None,
@@ -199,7 +201,7 @@ impl Scheduler {
             is_warm: false,
             storable_bytes: 0,
         }));
-        self.stuck.watch(id, self.queued_so_far, now);
+        self.stuck.watch(id, self.backlog.last_order, now);
         id
     }
 

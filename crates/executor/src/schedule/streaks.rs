@@ -22,8 +22,8 @@ use super::{
     Need, Queued, Scheduler, Task, TaskId, Turn,
     chains::{Follower, shares_of},
     decoding::{ENCODED, Moment, Spares},
-    long,
     perform::Performer,
+    ready,
     rows::{RECORD_OVERHEAD_BYTES, Rows},
     task::{Duty, Run},
 };
@@ -113,8 +113,7 @@ impl Scheduler {
             self.performer.exchange.inbox.advance_shelf(sample.epoch, loans, streak.loans().start);
             self.uncounted.get_or_insert((sample.epoch, 0, StateHash::default())).1 += count as u32;
             self.chains.followers -= count;
-            self.task_bytes -= count * bytes_each;
-            self.task_work -= count as u64 * u64::from(sample.allowance().work());
+            self.backlog.remove(count, *bytes_each, sample.allowance().work());
             if *stuck {
                 self.stuck.count(sample, &rest.locks, &self.locks, -(count as isize));
             }
@@ -133,7 +132,7 @@ impl Scheduler {
         let Members { streak, moment, sample, admitted_at, .. } = members;
         let cache = &mut self.performer.state.cache;
         // A move notes every single write.
-        if cache.hashes.watch.is_on() || sample.allowance() > long::MAX_SHORT {
+        if cache.hashes.watch.is_on() || sample.allowance() > ready::MAX_SHORT {
             return 0;
         }
         let own = sample.own_accesses().map(|access| {
@@ -163,7 +162,7 @@ impl Scheduler {
                 break;
             }
             shares += shares_of(performer.total_work - work_before);
-            self.long.note_attempt(work_before, performer.total_work);
+            self.ready.note_attempt(work_before, performer.total_work);
             streak.advance(member.length, &run.borrowing);
         }
         let changed = rows.own.iter().filter(|row| row.is_changed);

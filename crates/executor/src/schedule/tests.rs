@@ -1,5 +1,7 @@
 //! A scheduler alone, with reads of huge and of cold rows.
 
+use std::collections::VecDeque;
+
 use lockstep_model::{
     Allowance, LaneId, NodeId, Size, Zone,
     codec::{self, Raw},
@@ -91,7 +93,7 @@ fn read_cold(tags: usize) -> (usize, Vec<Urgency>) {
     admit_reads(&mut scheduler, [accesses.collect()]);
     let (mut attempts, mut urgencies) = (0, Vec::new());
     loop {
-        attempts += scheduler.ready.len();
+        attempts += scheduler.ready.upcoming().count();
         in_turn(|turn| scheduler.run_ready(usize::MAX, false, turn));
         jobs.extend(scheduler.take_loads(Time::default()));
         let Some((groups, ticket)) = jobs.pop_front() else { break };

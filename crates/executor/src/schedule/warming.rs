@@ -31,7 +31,7 @@ impl Scheduler {
     pub(super) fn warm_from(&mut self, first: TaskId) {
         if !self.tasks[first.0].is_warm {
             let behind = self.tasks[first.0].locks.iter().flat_map(|it| self.locks.waiting(it.0));
-            let ids = [first].into_iter().chain(self.ready.iter().copied()).chain(behind);
+            let ids = [first].into_iter().chain(self.ready.upcoming()).chain(behind);
             self.warm_queued(&SmallVec::<[_; GROUP]>::from_iter(ids.take(GROUP)));
         }
         self.tasks[first.0].is_warm = false;

@@ -92,7 +92,7 @@ impl Scheduler {
             (self.past.undo, self.past.writers) = Default::default();
             return;
         };
-        let (admitted, max_bytes) = (self.admitted.epoch, self.memory.undo_bytes);
+        let (admitted, max_bytes) = (self.frontier.admitted.epoch, self.memory.undo_bytes);
         let undo = self.past.undo.get_or_insert_with(|| Undo::new(admitted, max_bytes, now));
         undo.trim(self.hash_history.complete(), span, now);
     }
@@ -107,7 +107,7 @@ impl Scheduler {
     ) -> Result<Epoch, Miss> {
         let horizon = self.past.undo.as_ref().expect("the past is kept").horizon;
         let queued = match self.locals.left() {
-            0 => self.admitted.epoch,
+            0 => self.frontier.admitted.epoch,
             _ => self.past.last_slice.back(1),
         };
         let (first, mut epoch) = (horizon.max(*epochs.start()), queued.min(*epochs.end()));

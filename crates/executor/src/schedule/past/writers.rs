@@ -59,7 +59,7 @@ impl Scheduler {
     fn index_writers(&mut self) {
         const MIN_TASKS: usize = 1024;
         let writers = &mut self.past.writers;
-        if writers.indexed == self.queued_so_far {
+        if writers.indexed == self.backlog.last_order {
             return;
         } else if writers.tasks > MIN_TASKS + 2 * self.tasks.len() {
             *writers = Writers::default();
@@ -72,7 +72,7 @@ impl Scheduler {
             }
             writers.tasks += 1;
         }
-        writers.indexed = self.queued_so_far;
+        writers.indexed = self.backlog.last_order;
     }
 }
 
