@@ -27,7 +27,7 @@ use smallvec::SmallVec;
 
 use super::receipts::ReceiptKey;
 use crate::{
-    prefetch::Burst,
+    prefetch::{Burst, prefetch},
     state::{index::Index, layout},
 };
 
@@ -39,6 +39,7 @@ const SHELVED_BYTES: usize = 64;
 const STUB_BYTES: usize = 64;
 /// A repeat looks through a whole page.
 const MAX_PAGE_BYTES: usize = 16_000;
+const PREFETCHED_BYTES: usize = 2048;
 
 /// Counts pages, and wraps. The index may still hold the number of a page that is gone.
 type Number = u32;
@@ -571,9 +572,23 @@ fn loaded_bytes(entry: &Found) -> usize {
 
 /// The id's last record in a run of them. One without a slot will do if there is no other.
 fn find_in(records: &[u8], ReceiptKey(slot, id): ReceiptKey) -> Option<&[u8]> {
-    let of_id = codec::each::<&[u8]>(records).filter(|it| it.first_chunk() == Some(&id.0));
+    let of_id = each_record(records).filter(|it| it.first_chunk() == Some(&id.0));
     let found = of_id.filter(|it| [slot, IdempotencyRecord::NO_SLOT].contains(&slot_of_record(it)));
     found.max_by_key(|it| slot_of_record(it) == slot)
+}
+
+/// The same as [`codec::each`], for a page that is not in the processor's cache. Each hedged request looks through one.
+fn each_record(mut records: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        records.get(PREFETCHED_BYTES).inspect(|&ahead| prefetch(ahead));
+        let (&length, rest) = records.split_first()?;
+        if length >= 0x80 {
+            return Some(codec::take(&mut records).expect("records are encoded here"));
+        }
+        let record;
+        (record, records) = rest.split_at(length.into());
+        Some(record)
+    })
 }
 
 #[inline]
