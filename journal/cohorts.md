@@ -51,7 +51,16 @@ An order takes the book's next serial number and its best offers, and both decid
 - Real clients hedge, and the stories did not. A gateway whose calls all wait for the lease is silent, so its client sends them to another. The forecast then counted a repeat's writes, and gateways
   that had seen no conflict sent theirs alone. On the EPYC, 1,000 offered gave 750 to 860 commits a second, with a p99 of 0.9 to 1.7 s. The query now looks for each call's record, and a gateway announces a contended tag.
 
-With that, four busy cores (4 partitions, 3 lanes, links of 1 ms) committed 997 and 961 of 1,000 a second, at a median of 90 ms. Before it they committed 694 and 773.
+With that, four busy cores (4 partitions, 3 lanes, links of 1 ms) committed 997, 961, 954 and 970 of 1,000 a second, at medians of 90 to 120 ms. Two of those runs refused 2 to 3%. Before it and the larger allowances, they committed 694 and 773.
+
+These are single runs of 4 s with the Go client, on 4 partitions and 2 lanes without delay. The load generator shared the four cores, and took 1.3 of them at 10,000 a second.
+
+| Orders offered a second | 1,000 | 2,000 | 3,000 | 4,000 | 10,000 | 20,000 |
+|---|---|---|---|---|---|---|
+| committed | 1,004 | 1,997 | 2,796 | 3,833 | 2,527 | 2,725 |
+| median; p99, ms | 31; 70 | 29; 74 | 33; 436 | 48; 253 | 676; 1,268 | 602; 1,315 |
+
+"Buy the cheapest" committed 498 of 500. In the simulator, where clients cost nothing, 4,000 offered give 3,800 commits a second and 20,000 give 5,100. The final design has not run on an idle machine.
 
 **What is left**
 
