@@ -3,10 +3,12 @@
 Writers and readers run while nodes are killed, paused, cut off and given old disks, and while
 slots move. Then the writes are replayed on a map, in the order of their positions. As a control,
 the same check must catch one answer that is swapped for an earlier one.
+With CASE=unmoved no slots move, since that takes minutes on a busy core.
 """
 
 import bisect
 import itertools
+import os
 import random
 import shutil
 import threading
@@ -95,7 +97,8 @@ def faults_of(reads):
             for mutation in unapplied.pop().body["mutations"]:
                 state[mutation["key"]] = mutation.get("put")
         present = {key: value for key, value in state.items() if value}
-        if [(row["key"], row["value"]) for row in it.answer["rows"]] != rows_of(it.body, present):
+        rows = [(row["key"], row["value"]) for row in it.answer.get("rows", [])]
+        if rows != rows_of(it.body, present):
             yield f"wrong rows: {it}, and not {rows_of(it.body, present)}"
 
     strict = [it for it in reads if "max_age_ms" not in it.body]
@@ -153,7 +156,7 @@ for thread in threads:
 
 folder, old = f"{cluster.dir}/rep-1-0", f"{cluster.dir}/old"
 time.sleep(1)
-for fault in [
+disturbances = [
     lambda: restart("rep-1-0", lambda: shutil.copytree(folder, old)),
     lambda: cut_off("rep-0-1"),
     lambda: cut_off("seq-0-2"),
@@ -163,7 +166,8 @@ for fault in [
     lambda: restart(cluster.leader("lane_leader", cluster.sequencers)),
     lambda: restart("rep-1-0", lambda: put_back(old, folder)),
     lambda: lockstep("resize", "--endpoint", f"127.0.0.1:{PORT}", "--yes", "--partitions", "2"),
-]:
+]
+for fault in disturbances[: -1 if os.environ.get("CASE") == "unmoved" else None]:
     before = len(reads)
     fault()
     assert cluster.ready(*cluster.sequencers, *cluster.replicas[:6])

@@ -42,6 +42,8 @@ use crate::context::Context;
 /// sequencer's number, so that no two reads have the same position.
 const COUNT_BITS: u32 = 20;
 const FIRST_INDEX: u32 = 1 << 31;
+/// A read of several partitions goes through the log, with its gates and limits, once it has been given more.
+const MAX_GATHERED_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Reads {
@@ -93,6 +95,8 @@ struct Read {
     parts: SmallVec<[Part; 1]>,
     asked_at: Time,
     is_hedged: bool,
+    /// The bytes of the rows that it has been given, if it has several parts.
+    gathered: usize,
 }
 
 struct Part {
@@ -145,6 +149,7 @@ impl Reads {
             parts,
             asked_at,
             is_hedged,
+            gathered: 0,
         }));
     }
 
@@ -293,17 +298,32 @@ impl Reads {
         for Replied { ticket, found } in codec::each(&replies) {
             let Some(read) = self.get(ticket) else { continue };
             let is_missing = |it: &&mut Part| it.partition == partition && it.found.is_none();
+            let is_alone = read.parts.len() == 1;
             let Some(part) = read.parts.iter_mut().find(is_missing) else { continue };
             match found {
                 Ok((epoch, _)) if epoch > read.last => {}
-                Ok((epoch, rows)) => {
+                Ok((epoch, rows)) if is_alone => {
                     part.found = Some((epoch, replies.slice_ref(&rows)));
                     has_stood_in |= read.is_hedged;
                     self.conclude(ticket, context);
                 }
+                Ok((epoch, rows)) if read.gathered + rows.len() <= MAX_GATHERED_BYTES => {
+                    // A slice would keep all the replies in memory while it waits for the other parts.
+                    part.found = Some((epoch, Bytes::copy_from_slice(&rows)));
+                    has_stood_in |= read.is_hedged;
+                    read.gathered += rows.len();
+                    let tenant = read.submission.caller.tenant;
+                    let bytes = self.bytes.get_mut(&tenant).expect("it was counted");
+                    *bytes += rows.len();
+                    if *bytes > context.tuning.reads.max_waiting_bytes {
+                        self.log(ticket, gateway, log_time, context);
+                    } else {
+                        self.conclude(ticket, context);
+                    }
+                }
                 Err(Decline::Behind) if !read.is_hedged => self.ask(ticket, true, context),
                 Err(Decline::Behind) if part.behind + 1 < Zone::ALL.len() => part.behind += 1,
-                Err(_) => self.log(ticket, gateway, log_time, context),
+                _ => self.log(ticket, gateway, log_time, context),
             }
         }
         let contact = self.contacts.entry(partition).or_default();
@@ -398,7 +418,8 @@ impl Reads {
         }
         let tenant = read.submission.caller.tenant;
         let bytes = self.bytes.get_mut(&tenant).expect("it was counted");
-        (*bytes, self.count) = (*bytes - Read::bytes(&read.submission), self.count - 1);
+        *bytes -= Read::bytes(&read.submission) + read.gathered;
+        self.count -= 1;
         if *bytes == 0 {
             self.bytes.remove(&tenant);
         }
