@@ -60,6 +60,8 @@ pub struct Source<'a> {
     pub received: Epoch,
     /// Whether it is about to have the newest epochs.
     pub is_current: bool,
+    /// Whether a sibling gets them sooner. It then waits only for a floor, which no sibling can give it.
+    pub trails: bool,
 }
 
 #[derive(Default)]
@@ -241,16 +243,16 @@ impl Reads {
         &mut self,
         tenant: Tenant,
         read: &mut Read,
-        Source { scheduler, received, is_current, .. }: &mut Source,
+        Source { scheduler, received, is_current, trails, .. }: &mut Source,
         context: &mut Context,
     ) -> Result<Epoch, Unserved> {
         let tuning = &context.tuning.reads;
+        let awaited_epochs = if *trails { 0 } else { tuning.max_awaited_epochs };
         let behind = match read.from {
-            Reader::Caller(_, bound)
-                if bound.min_epoch.back(tuning.max_awaited_epochs) > *received =>
-            {
+            Reader::Caller(_, bound) if bound.min_epoch.back(awaited_epochs) > *received => {
                 return Err(Unserved::Declined(Decline::Behind));
             }
+            Reader::Sequencer { .. } if *trails => Unserved::Declined(Decline::Behind),
             _ if *is_current => Unserved::Waits(Decline::Behind),
             _ => Unserved::Declined(Decline::Behind),
         };

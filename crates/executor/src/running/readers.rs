@@ -118,7 +118,8 @@ impl Running {
         self.may_give_data(now).then(|| Source {
             dispatcher: self.subscription.dispatcher(),
             received: self.received(),
-            is_current: self.subscription.is_current(self.admitted(), now) && self.is_active(now),
+            is_current: self.subscription.is_current(self.admitted(), now),
+            trails: !self.is_active(now),
             scheduler: &mut self.scheduler,
         })
     }

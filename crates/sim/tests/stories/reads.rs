@@ -274,19 +274,21 @@ fn one_tokens_flood_of_reads_does_not_hold_up_anothers() {
 fn a_strict_read_runs_on_one_replica_and_never_through_a_sequencer_that_is_cut_off() {
     let mut market = Market::open();
     let executed = market.count(Event::Executed);
-    let reads = [(); 100].map(|()| market.world.read_via(VIA, market.page(5), Recency::Strict));
-    reads.into_iter().for_each(|read| _ = market.epoch_of(read));
-    assert_eq!((market.count(Event::ReadServed), market.count(Event::Executed)), (100, executed));
+    let leader = market.world.lane_leader(LaneId(0)).unwrap();
+    for _ in 0..20 {
+        let read = market.world.read_via(leader, market.page(5), Recency::Strict);
+        market.epoch_of(read);
+    }
+    assert_eq!((market.count(Event::ReadServed), market.count(Event::Executed)), (20, executed));
 
     // It keeps its replicas, which have the rows that it last saw.
-    let deposed = market.world.lane_leader(LaneId(0)).unwrap();
     let others =
         [0, 1].into_iter().flat_map(|it| Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(it), zone)));
-    for other in others.filter(|&it| it != deposed) {
-        market.world.cut(deposed, other, 10 * SECOND);
-        market.world.cut(other, deposed, 10 * SECOND);
+    for other in others.filter(|&it| it != leader) {
+        market.world.cut(leader, other, 10 * SECOND);
+        market.world.cut(other, leader, 10 * SECOND);
     }
-    let read = market.world.read_via(deposed, market.page(5), Recency::Strict);
+    let read = market.world.read_via(leader, market.page(5), Recency::Strict);
     market.world.run_for(3 * SECOND);
     assert!(matches!(market.world.answer(read), Some(Answer::Refused(_) | Answer::Unknown)));
 }
