@@ -16,6 +16,17 @@ impl Dispatcher {
         })
     }
 
+    /// Has a replica that subscribes here told of every epoch, for a little longer than it takes to ask for a floor again.
+    pub fn expect_reads(&mut self, replica: NodeId, context: &Context) {
+        if let NodeId::Replica(partition, zone) = replica
+            && let Some(fed) = self.partitions.get_mut(&partition)
+            && let Some(subscriber) = &mut fed.subscribers[zone.index()]
+        {
+            subscriber.has_readers_until =
+                context.now + 2 * context.tuning.reads.max_floor_interval;
+        }
+    }
+
     /// Whether a replica needs slices that are gone. It can be told so only once all epochs are assembled.
     pub fn has_stranded(&self) -> bool {
         self.has_stranded

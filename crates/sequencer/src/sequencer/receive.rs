@@ -47,6 +47,7 @@ impl Sequencer {
                 }
             }
             (Message::Up(Up::WantFloor(ticket)), _) => {
+                self.dispatcher.expect_reads(from, context);
                 self.reads.want_floor(from, ticket, &mut self.gateway, now)
             }
             (Message::Up(Up::Digests(report)), NodeId::Replica(partition, zone)) => {
@@ -121,6 +122,11 @@ impl Sequencer {
                 }
             }
             (message @ Message::Relay { to, via, .. }, _) => {
+                if let Message::Relay { body, .. } = &message
+                    && let Relayed::Reads { .. } = **body
+                {
+                    self.dispatcher.expect_reads(to, context);
+                }
                 let hop = match to {
                     NodeId::Replica(partition, _)
                         if context.placement.dispatcher_of(partition) != context.lane =>
