@@ -25,3 +25,23 @@ A page ends at its last row, so a stuck listing beyond that does not count. Lock
 Several partitions are asked for one epoch. If one can give only an earlier one, the others are asked again for that.
 
 Watches can start from `executor/schedule/past`: `Scheduler::read` gives rows at an epoch, and `Past::note` sees each finished write with its epoch.
+
+## Numbers
+
+One partition and its client on two cores of a busy machine, with 1,024 reads in flight. Each figure is the CPU of all nodes, from one or two runs of 2 s.
+
+| µs for each read | `fcd08019` | strict | bounded, through a sequencer | bounded, at the replicas |
+|---|---|---|---|---|
+| a wallet | 12.8 | 10.1 | 5.8 | 4.6 |
+| a page of 20 rows | 69 | 14.9 | 11.8 | 10.2 |
+
+The replicas gave 120,000 pages a second. PostgreSQL gave 39,000 on the same cores, and 64,000 to 88,000 with pipelines of 32.
+
+A wallet's read is mostly the API's work, with no one large part. These figures need batches: at 400 reads a second on each replica, every read wakes two
+threads and costs about 75 µs, which is more than a logged read adds to an epoch that runs anyway.
+
+## Wrong guesses
+
+- **That every replica hears of every epoch.** An idle partition heard only at each heartbeat, so strict reads there took 100 ms. A replica that has readers is now told at once.
+- **That clients would stay in their zones.** A client never goes back in time, so one answer from a current replica keeps it from those that trail.
+  Answering all such reads from 120 ms ago would mend that for clients that only read, but a hot key's read would then walk 120 ms of the undo log.
