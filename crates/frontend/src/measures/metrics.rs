@@ -77,12 +77,13 @@ const SIZES: &[(&str, &str)] = &[
 ];
 
 /// The metric, the report's size in microseconds behind it, and its help. Absent until measured.
-const TIMES: [(&str, &str, &str); 8] = [
+const TIMES: [(&str, &str, &str); 9] = [
     (
         "backup_lag_seconds",
         "backup_lag_us",
         "How much of the partition's work the backup could not restore yet, or 0 without a backup",
     ),
+    ("tick_seconds", "tick_us", "The tick in force, which doubles while the leaders are too busy"),
     ("sync_seconds", "sync_us", "The upper quartile of the recent syncs of the lane's log"),
     ("round_trip_seconds", "round_trip_us", "The upper quartile of recent pings to this node"),
     (

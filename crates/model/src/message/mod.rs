@@ -379,6 +379,8 @@ pub struct Standing {
     pub trails: bool,
     /// Whether it has lately refused a flood.
     pub is_overloaded: bool,
+    /// Whether its event loop is so busy that it wants a longer tick.
+    pub is_strained: bool,
     /// What it would add to a commit. `None` until that is measured, and while it could not lead.
     pub latency: Option<Duration>,
     pub round_trip: Option<Duration>,

@@ -13,6 +13,8 @@ pub struct PathTuning {
     pub wait_for_lanes: Duration,
     /// Epochs are this far apart on average, at the least.
     pub min_epoch_gap: Duration,
+    /// A leader that sends fewer frames in a tick would gain little from a longer one.
+    pub min_frames_for_long_tick: usize,
     /// How long the first message of a phase waits for the rest.
     pub wait_for_phase: Duration,
     /// The frames that a sequencer may send in a `budget_period`, for messages that belong to no
@@ -71,6 +73,7 @@ impl PathTuning {
             tick,
             wait_for_lanes: tick / 5,
             min_epoch_gap: tick / 2,
+            min_frames_for_long_tick: base.limit(24, 4),
             wait_for_phase: budget_period / 5,
             budget_period,
             spare_frames: base.limit(32, 2) as u32,

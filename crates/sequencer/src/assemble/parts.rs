@@ -4,6 +4,9 @@
 //! the right ones, whoever sent them. So missing parts can be pulled from any member of the lane,
 //! or from any member of its deputies, which matters when the whole lane is down.
 //!
+//! Parts usually go missing because some machine has failed, and nobody knows which yet. So the first request
+//! goes to all three members, and later ones to whoever answered.
+//!
 //! A *replay* needs many replies from each lane. It asks for the next as soon as it begins to use one. It
 //! turns first to this sequencer's own logs, and last to a leader, for whose turns all callers wait.
 
@@ -58,6 +61,8 @@ pub struct Parts {
     pulled_last: bool,
     /// Where the last parts came from, which is asked first: the lane, or one of its deputies.
     supplier: LaneId,
+    /// The member that last answered first, for as long as one epoch after another needs a pull.
+    answerer: Option<Zone>,
     is_replay: bool,
     asked_itself_at: Option<Time>,
 }
@@ -65,12 +70,26 @@ pub struct Parts {
 impl Parts {
     pub fn new(lane: LaneId, reader: LaneId) -> Parts {
         let (held, done, pull, pulled_last, is_replay, asked_itself_at) = Default::default();
-        let supplier = lane;
-        Parts { lane, reader, held, done, pull, pulled_last, supplier, is_replay, asked_itself_at }
+        let (supplier, answerer) = (lane, None);
+        Parts {
+            lane,
+            reader,
+            held,
+            done,
+            pull,
+            pulled_last,
+            supplier,
+            answerer,
+            is_replay,
+            asked_itself_at,
+        }
     }
 
     pub fn receive(&mut self, from: NodeId, parts: Vec<Part>) {
         let is_reply = parts.first().map(|it| it.id.index) == self.pull.map(|(_, first)| first);
+        if is_reply && self.pull.is_some_and(|(_, first)| is_absent(&self.held, first)) {
+            self.answerer = Some(from.zone());
+        }
         if let NodeId::Sequencer(supplier, _) = from
             && (is_reply || !self.is_replay)
         {
@@ -144,19 +163,25 @@ impl Parts {
             let last = holders.clone().position(|it| it == self.supplier).unwrap_or(0);
             let round = (attempt / Pull::ROUND) as usize % holders.clone().count();
             let group = holders.cycle().nth(last + round).expect("a cycle has no end");
-            let zone = if self.is_replay {
-                leader_last(group, head, context)[(attempt % Pull::ROUND) as usize]
-            } else {
-                // The source would have sent the parts unasked, so it comes last.
-                cut.leader.plus(u32::from(cut.leader == context.routes.source(lane)) + attempt)
+            let zone = match self.answerer {
+                _ if self.is_replay => {
+                    Some(leader_last(group, head, context)[(attempt % Pull::ROUND) as usize])
+                }
+                None if attempt == 0 => None,
+                answerer => Some(answerer.unwrap_or(cut.leader).plus(attempt)),
             };
-            let (to, last) = (NodeId::Sequencer(group, zone), head.cuts[lane.index()].entry.index);
+            let last = head.cuts[lane.index()].entry.index;
             let wanted = WantParts { lane, reader: self.reader, first, last };
-            if to == context.me {
-                self.asked_itself_at = Some(now);
-                pull.reschedule(now);
+            for asked in Zone::ALL.into_iter().filter(|&it| zone.is_none_or(|zone| zone == it)) {
+                let to = NodeId::Sequencer(group, asked);
+                if to == context.me {
+                    self.asked_itself_at = Some(now);
+                    if zone.is_some() {
+                        pull.reschedule(now);
+                    }
+                }
+                context.send(to, Order::WantParts(wanted));
             }
-            context.send(to, Order::WantParts(wanted));
             context.counters.count(Event::PartsPulled);
         }
         context.wake_by(pull.due());
@@ -174,6 +199,7 @@ impl Parts {
         entries.reverse();
         if to.index > self.done {
             self.pulled_last = self.pull.is_some_and(|(pull, _)| pull.has_asked());
+            self.answerer.take_if(|_| !self.pulled_last);
         }
         let reading_ahead = self.pull.filter(|_| self.is_replay);
         self.skip_to(to.index);

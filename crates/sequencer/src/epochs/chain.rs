@@ -198,6 +198,8 @@ impl Chain {
     ) {
         let (Some(last), before) = (records.last().map(|record| record.epoch), self.head().epoch)
         else {
+            // A new leader has nothing to announce yet, but wants the lanes' reports.
+            self.leader = from_leader.then_some(from).or(self.leader);
             return;
         };
         if from_leader && last >= self.newest {

@@ -75,6 +75,8 @@ struct LeaderState {
     /// If there is a horizon of receipts, its first epoch is no later than this.
     horizon_since: LogTime,
     announced: u64,
+    /// Whether it has announced an epoch in this term.
+    has_announced: bool,
     /// The epochs of this term that have not been announced, and when each was cut.
     uncommitted: VecDeque<(Epoch, Time)>,
     conductor: Conductor,
@@ -215,7 +217,14 @@ impl EpochMember {
         }
         let mut leader_state = match self.leader_state.take() {
             Some(leader_state) if leader_state.term == self.group.term() => leader_state,
-            _ => self.begin_leader_state(chain, context),
+            _ => {
+                // The lanes' reports can then travel while this term's first entry commits.
+                for node in context.topology.sequencers() {
+                    let records = Vec::new();
+                    context.send(node, Order::Epochs { records, oldest: false, from_leader: true });
+                }
+                self.begin_leader_state(chain, context)
+            }
         };
         self.announce(&mut leader_state, chain, context);
         self.cut(&mut leader_state, chain, releasable, context);
@@ -273,6 +282,7 @@ impl EpochMember {
             cut_at: Time::default(),
             clock: context.now,
             announced: log.base().index,
+            has_announced: false,
             uncommitted: VecDeque::new(),
             conductor: Conductor::default(),
         }
@@ -459,16 +469,17 @@ impl EpochMember {
 
         let max_announced = context.tuning.sequencer.ordering.max_announced_epochs;
         let newest = &records[records.len().saturating_sub(max_announced)..];
+        let is_first = !leader_state.has_announced;
+        leader_state.has_announced |= !newest.is_empty();
         let (me, now, last) = (context.me, context.now, &leader_state.last);
         // All gateways must follow a new configuration at once, and it may be this era's last.
-        let is_urgent =
-            newest.iter().any(|it| it.config_change.is_some()) || chain.leader() != Some(me);
+        let is_urgent = newest.iter().any(|it| it.config_change.is_some()) || is_first;
         let batched_until = if is_urgent { now } else { now + context.tuning.path.trail / 2 };
         for node in context.topology.sequencers().filter(|&node| node != me) {
             let epochs =
                 Order::Epochs { records: newest.to_vec(), oldest: false, from_leader: true };
             // A lane's leader has usually counted the members' own reports by now.
-            if chain.leader() == Some(me) && last.lane_leaders().any(|leader| leader == node) {
+            if !is_first && last.lane_leaders().any(|leader| leader == node) {
                 context.hold(node, epochs, Urgency::Rides);
             } else {
                 context.supply(node, epochs, batched_until);

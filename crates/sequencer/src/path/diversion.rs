@@ -28,8 +28,8 @@ impl Diversion {
     pub fn review(&mut self, context: &Context) {
         let others = context.topology.lanes_before(context.lane);
         let mut costs = Vec::from_iter(others.filter_map(|lane| {
-            let Commit { time, hop } = Commit::of(lane, context)?;
-            Some((lane, time + hop))
+            let Commit { time, hop, is_steady } = Commit::of(lane, context)?;
+            is_steady.then_some((lane, time + hop))
         }));
         // Any of the quicker half will do. Each lane takes the nearest, so that they do not all take the same.
         let mut times = Vec::from_iter(costs.iter().map(|&(_, time)| time));
@@ -58,6 +58,8 @@ struct Commit {
     time: Duration,
     /// The way to its leader.
     hop: Duration,
+    /// Whether that leader means to stay. A batch that crossed a handover would have to be sent again.
+    is_steady: bool,
 }
 
 impl Commit {
@@ -71,6 +73,11 @@ impl Commit {
         let leader = members.clone().find(|it| it.leads && !it.is_overloaded)?;
         let followers = members.filter(|it| !it.leads);
         let follower = followers.filter_map(|it| Some(it.round_trip? + it.sync_time?)).min()?;
-        Some(Commit { time: follower.max(leader.sync_time?), hop: leader.round_trip? / 2 })
+        let is_steady = !leader.is_slow && leader.latency.is_some();
+        Some(Commit {
+            is_steady,
+            time: follower.max(leader.sync_time?),
+            hop: leader.round_trip? / 2,
+        })
     }
 }

@@ -21,6 +21,7 @@
 //! that feeds its host, so the result needs no further hop.
 //!
 //! - `tick` keeps the lanes in step, and decides when an epoch is cut.
+//! - `strain` doubles the tick while the leaders are too busy.
 //! - `frames` holds messages back so that they share frames.
 //! - `syncs` holds writes back so that they share syncs.
 //! - `trail` leaves hops 5 to 9 to the leaders. Followers feed their replicas later, in batches.
@@ -39,6 +40,7 @@ mod frames;
 mod regions;
 mod routes;
 mod speed;
+mod strain;
 mod syncs;
 mod tick;
 mod trail;
@@ -49,6 +51,7 @@ pub use frames::{Frames, Urgency};
 pub use regions::Regions;
 pub use routes::Routes;
 pub use speed::{Rival, Speed};
+pub use strain::Strain;
 pub use syncs::Syncs;
 pub use tick::{Pacer, Tick};
 pub use trail::{Role, Trail};

@@ -6,10 +6,11 @@
 //! So the others pass that news on, and a lane's leader that cannot assemble gives up the lead.
 
 use lockstep_model::{
-    NodeId, codec,
+    NodeId, Settings, codec,
     message::{
         DepositRoom, HealthIssue, Order, Reclaims, RoomForDeposits, Standing, StatusBroadcast,
     },
+    tuning::Tuning,
 };
 
 use super::Sequencer;
@@ -22,6 +23,7 @@ impl Sequencer {
     pub(super) fn broadcast(&mut self) {
         let regular = self.context.is_due(self.next_broadcast);
         if regular {
+            self.follow_strain();
             self.follow_round_trip();
             self.reclaim();
         }
@@ -123,6 +125,21 @@ impl Sequencer {
         RoomForDeposits { own, wards: wards.collect() }
     }
 
+    fn follow_strain(&mut self) {
+        let context = &mut self.context;
+        self.strain.end_period(context.now);
+        let epoch_interval = self.strain.tick(context);
+        if epoch_interval == context.settings.epoch_interval {
+            return;
+        }
+        let round_trip = context.tuning.round_trip;
+        let settings = Settings { epoch_interval, round_trip, ..context.settings.clone() };
+        if let Ok(tuning) = Tuning::derive(&settings) {
+            self.gateway.retune(&tuning.sequencer);
+            (context.settings.epoch_interval, context.tuning) = (epoch_interval, tuning);
+        }
+    }
+
     fn follow_round_trip(&mut self) {
         let context = &mut self.context;
         let standing =
@@ -158,6 +175,7 @@ impl Sequencer {
             is_slow: self.speed.is_slow(now),
             is_active: self.context.trail.is_active(),
             trails: self.context.trail.is_trailing(),
+            is_strained: self.strain.is_strained,
             is_overloaded: now < self.overloaded_until,
             latency: self
                 .speed

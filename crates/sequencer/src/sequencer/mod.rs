@@ -33,7 +33,7 @@ use crate::{
     epochs::{Chain, ConfigChanges, Echoes, EpochMember, SteadyClock},
     gateway::{Flood, FloodRoom, Gates, Gateway, Leader, Outlook, Reads, Submission, SubmissionId},
     lane::Lane,
-    path::{Diversion, Role, Speed, Syncs},
+    path::{Diversion, Role, Speed, Strain, Syncs},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
     stand_in::{self, StandIn},
     timers::Timers,
@@ -55,6 +55,7 @@ pub struct Sequencer {
     stand_ins: Vec<StandIn>,
     router: Router,
     speed: Speed,
+    strain: Strain,
     diversion: Diversion,
     syncs: Syncs,
     timers: Timers,
@@ -115,6 +116,7 @@ impl Sequencer {
             stand_ins: Vec::new(),
             router: Router::new(&context),
             speed: Speed::new(now),
+            strain: Strain::new(context.settings.epoch_interval, now),
             diversion: Diversion::default(),
             syncs: Syncs::default(),
             timers: Timers::default(),
@@ -205,6 +207,11 @@ impl Sequencer {
     /// The driver had nothing to do until the deadline that the last poll gave, and woke this much later.
     pub fn overslept(&mut self, late: Duration) {
         self.speed.overslept(late);
+    }
+
+    /// The driver was busy for this long with its last turn, from reading the messages to sending the answers.
+    pub fn turn_took(&mut self, took: Duration) {
+        self.strain.turn_took(took);
     }
 
     pub fn finished(&mut self, done: Done) {

@@ -212,7 +212,8 @@ impl Sequencer {
                 let records = self.chain.learn(from, term, records);
                 context.counters.add(Event::EpochLearnt, records.len());
                 let observe = |record: &_, context: &mut _| self.lane.observe(record, context);
-                self.chain.receive(leader, records, false, true, context, observe);
+                let from_leader = !records.is_empty();
+                self.chain.receive(leader, records, false, from_leader, context, observe);
             }
             (Order::Digests(replica, report), _) => {
                 self.dispatcher.hear_digests(replica, report, context)

@@ -57,6 +57,7 @@ impl Sequencer {
             sync_time: self.speed.sync_time(),
             round_trip: self.speed.round_trip(now, &self.context.tuning.path),
             cluster_round_trip: self.context.measured_round_trip,
+            tick: self.context.tuning.path.tick,
             epoch_waits: self.context.epoch_waits,
             notes: impediments
                 .into_iter()

@@ -167,6 +167,11 @@ impl Clients {
         Vec::from_iter(self.pending.keys().copied()).into_iter().for_each(|it| self.end(it, NEVER));
     }
 
+    /// By lane: when its oldest pending request was due.
+    pub fn oldest_due_at(&self, lane: usize) -> Option<f64> {
+        self.pending.values().find(|it| it.lane == lane).map(|it| it.due_at)
+    }
+
     pub fn has_ended(&self, now: f64) -> bool {
         let oldest = self.pending.first_key_value();
         now > self.window.end && oldest.is_none_or(|(_, it)| it.due_at >= self.window.end)

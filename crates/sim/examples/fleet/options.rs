@@ -68,7 +68,7 @@ pub struct Options {
     /// A sync on a machine without other tenants
     #[arg(long, default_value_t = 0.8, help_heading = "Machines")]
     pub sync_ms: f64,
-    /// Multiplies the price of the cores' work
+    /// Multiplies the price of the turns, with their system calls. The rented machines need about 1.5
     #[arg(long, default_value_t = 1.0, help_heading = "Machines")]
     pub slowdown: f64,
 
@@ -82,7 +82,7 @@ pub struct Options {
     #[arg(long, help_heading = "Fault")]
     pub pause: Option<f64>,
 
-    /// Also print the CPU by role, the frames, the cores' events and each lane
+    /// Also print the CPU by role, the frames, the cores' events, each lane, and a failure's course
     #[arg(long, short)]
     pub verbose: bool,
 }
@@ -109,6 +109,8 @@ pub enum Victim {
     EpochLeader,
     /// The epoch leader's zone, without the clients
     Zone,
+    /// The zone of the last lane's leader, likewise
+    LeadersZone,
 }
 
 impl Options {

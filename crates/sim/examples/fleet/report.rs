@@ -7,6 +7,8 @@ use lockstep_model::{
     stages::{Stage, StageTimes},
 };
 
+use lockstep_sequencer::Status;
+
 use crate::{clients::Ended, cores::Core, floor, load::Class, machine::NEVER, world::World};
 
 pub fn print(world: &mut World) {
@@ -75,6 +77,18 @@ pub fn print(world: &mut World) {
     }
 }
 
+/// One line of a failure's course. For each lane: its leader, how far that has assembled, and its oldest request's wait.
+pub fn print_moment(world: &World) {
+    let now = world.time().micros as f64;
+    let lanes = world.clients.leaders.iter().enumerate().map(|(lane, &leader)| {
+        let Status { epoch, lag_epochs, .. } = world.status(leader);
+        let waited = now - world.clients.oldest_due_at(lane).unwrap_or(now);
+        format!("{} {:02} {:3.0}", leader % 3, (epoch.0 - lag_epochs) % 100, waited / 1e3)
+    });
+    let leader = world.epoch_leader().map_or("nobody".into(), |it| world.nodes[it].id.to_string());
+    println!("{:.0} ms, {leader:7} | {}", now / 1e3, Vec::from_iter(lanes).join(" | "));
+}
+
 /// Moving averages, as they were at the end.
 fn print_epoch_waits(world: &World) {
     let waits = |it: usize| world.status(it).epoch_waits;
@@ -85,7 +99,8 @@ fn print_epoch_waits(world: &World) {
     let epochs =
         world.counters().get(Event::EpochCut) - world.tally.counters_before.get(Event::EpochCut);
     println!(
-        "{:.0} epochs/s: deputy {:.1}, cut {:.1}, commit {:.1}, assembly {:.1}",
+        "tick {:?}, {:.0} epochs/s: deputy {:.1}, cut {:.1}, commit {:.1}, assembly {:.1}",
+        world.status(leaders[0]).tick,
         epochs as f64 * 1e6 / (world.time().micros as f64 - world.options.window().start),
         ms(leader.deputy.0),
         ms(leader.cut.0),

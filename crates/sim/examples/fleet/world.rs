@@ -22,6 +22,7 @@ use crate::{
     machine::{Machine, NEVER, Thread, hop},
     noise::Processor,
     options::{Layout, Options, Victim},
+    report,
 };
 
 /// The kernel's prices.
@@ -31,6 +32,7 @@ const READ_US: f64 = 8.0;
 const SYNC_US: f64 = 160.0;
 
 const PACKED_THREADS: usize = 3;
+const WATCH_INTERVAL_US: f64 = 10e3;
 const CLIENT_TURN_US: f64 = 500.0;
 /// Requests that are not answered this long after the last one was due have failed.
 const MAX_DRAIN_US: f64 = 2e6;
@@ -103,6 +105,8 @@ enum Event {
     Deploy,
     Measure,
     Fail(Victim),
+    /// Prints where things stand, and does so again this many times.
+    Watch(u32),
 }
 
 impl World {
@@ -279,6 +283,12 @@ impl World {
             Event::Deploy => self.clients.deploy(),
             Event::Measure => self.tally.counters_before = self.counters(),
             Event::Fail(victim) => self.fail(victim),
+            Event::Watch(left) => {
+                report::print_moment(self);
+                if left > 0 {
+                    self.at(self.now + WATCH_INTERVAL_US, Event::Watch(left - 1));
+                }
+            }
         }
     }
 
@@ -312,6 +322,7 @@ impl World {
     fn fail(&mut self, victim: Victim) {
         let leader = *self.clients.leaders.last().expect("there is a lane");
         let epoch_leader = self.epoch_leader().expect("an epoch leader, when the fault is due");
+        let zone_of = |node: usize| (node % 3..self.machines.len()).step_by(3).collect();
         let failed = match victim {
             Victim::Leader => vec![leader],
             Victim::Follower => vec![leader / 3 * 3 + (leader + 1) % 3],
@@ -321,8 +332,12 @@ impl World {
                 vec![self.machine_of(self.index_of(replica))]
             }
             Victim::EpochLeader => vec![epoch_leader],
-            Victim::Zone => (epoch_leader % 3..self.machines.len()).step_by(3).collect(),
+            Victim::Zone => zone_of(epoch_leader),
+            Victim::LeadersZone => zone_of(leader),
         };
+        if self.options.verbose {
+            self.at(self.now, Event::Watch(30));
+        }
         let until = self.options.pause.map_or(NEVER, |seconds| self.now + seconds * 1e6);
         failed.into_iter().for_each(|machine| self.machines[machine].away = self.now..until);
     }
@@ -412,6 +427,7 @@ impl World {
         }
         let work_us = turn.work_us + turn.request_work_us * f64::from(self.options.thin);
         let work_us = work_us * self.options.slowdown;
+        kernel_us *= self.options.slowdown;
         let (id, thread) = (node.id, node.thread);
         let role = match node.core.sequencer() {
             Some(core) if core.lane_leader() == Some(id) => "lane leaders",
@@ -428,6 +444,7 @@ impl World {
             let is_write =
                 !(self.is_trunked(index, to) && std::mem::replace(&mut has_used_trunk, true));
             let cost = if is_write { WRITE_US } else { 1.0 } + bytes(&frame) as f64 / 2000.0;
+            let cost = cost * self.options.slowdown;
             (kernel_us, clock) =
                 (kernel_us + cost, self.threads[thread].processor.run(clock, cost));
             if self.is_measuring() {
@@ -449,6 +466,9 @@ impl World {
         }
         self.spend(role, work_us, kernel_us);
         let node = &mut self.nodes[index];
+        if let Core::Sequencer(core) = &mut node.core {
+            core.turn_took(Duration::from_micros((clock - start) as u64));
+        }
         node.sleeps_until = if clock < node.due_at { node.due_at } else { NEVER };
         clock
     }

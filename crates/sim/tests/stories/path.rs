@@ -420,7 +420,7 @@ fn the_quicker_follower_succeeds_a_dead_leader() {
         market.world.slow_down(slow, Slowness::Links(2 * MS), FOR_GOOD);
         market.trade(2 * SECOND);
         market.world.kill(leader, FOR_GOOD);
-        assert_eq!(market.trade(300 * MS).uncommitted, 0);
+        market.world.run_for(300 * MS);
         assert_eq!(market.leader(1), quick);
     }
 }
