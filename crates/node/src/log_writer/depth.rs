@@ -55,7 +55,8 @@ mod tests {
         let depth = &mut Depth::default();
         assert_eq!(mean_limit(depth, |_| 300), MAX_SYNCS);
         assert_eq!(mean_limit(depth, |_| 50_000), MAX_SYNCS);
-        assert!(mean_limit(depth, |under_way| 300 * under_way) <= 2);
+        assert_eq!(mean_limit(depth, |_| 300), MAX_SYNCS);
         assert!(mean_limit(depth, |under_way| 10_000 * under_way) <= 2);
+        assert!(mean_limit(&mut Depth::default(), |under_way| 300 * under_way) <= 2);
     }
 }

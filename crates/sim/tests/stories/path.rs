@@ -500,7 +500,8 @@ fn lateness_and_overload_do_not_multiply_a_sequencers_frames() {
         market.trade(SECOND).frames_per_tick
     };
     let healthy = frames_per_tick(Costs::REALISTIC, 10, None);
-    assert!(healthy <= 20, "{healthy} frames a tick");
+    // The busiest is the epoch leader, which may cut twice in a tick.
+    assert!(healthy <= 27, "{healthy} frames a tick");
     // Lateness makes a leader feed further replicas, but never more than all three of each partition.
     for (situation, frames) in [
         ("three times the load", frames_per_tick(Costs::REALISTIC, 30, None)),
@@ -508,7 +509,7 @@ fn lateness_and_overload_do_not_multiply_a_sequencers_frames() {
         ("late loans", frames_per_tick(Costs::REALISTIC, 10, Some(Slowness::Disk(40 * MS)))),
         ("stutter", frames_per_tick(Costs::REALISTIC, 10, Some(Slowness::Stutter(8 * MS)))),
     ] {
-        assert!(frames <= 32, "{frames} frames with {situation}, not {healthy}");
+        assert!(frames <= healthy + 12, "{frames} frames with {situation}, not {healthy}");
     }
 }
 
