@@ -177,6 +177,9 @@ impl Waiters {
         marked: Epoch,
         mut observe: impl FnMut(Duration, &Answer),
     ) {
+        if answers.is_empty() && self.early.is_empty() {
+            return;
+        }
         let (now, mut wakers) = (Instant::now(), Vec::new());
         let mut current: Option<Arc<Mailbox>> = None;
         answers.splice(..0, mem::take(&mut self.early));

@@ -6,6 +6,9 @@
 
 use std::ops::{Index, IndexMut};
 
+use lockstep_model::prefetch::prefetch;
+
+const PREFETCHED_SLOTS: usize = 3;
 const WORD_BITS: usize = u64::BITS as usize;
 
 pub struct Slots<T> {
@@ -43,6 +46,8 @@ impl<T> Slots<T> {
         if slot == self.values.len() {
             self.values.push(None);
         }
+        // The next values will probably go there.
+        self.values.get(slot + PREFETCHED_SLOTS).inspect(|&it| prefetch(it));
         // The slot is free. Looking for something to drop would wait for its memory.
         std::mem::forget(self.values[slot].replace(value));
         slot
@@ -66,7 +71,7 @@ impl<T> Slots<T> {
 
     #[inline]
     pub fn prefetch(&self, slot: usize) {
-        lockstep_model::prefetch::prefetch(&self.values[slot]);
+        prefetch(&self.values[slot]);
     }
 
     #[inline]
