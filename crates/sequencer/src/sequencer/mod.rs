@@ -296,6 +296,11 @@ impl Sequencer {
         self.gateway.awaits_tick(&self.context)
     }
 
+    /// If this sequencer leads, and will soon have a tick: no ordinary request leaves before this time.
+    pub fn next_batch(&self) -> Option<Time> {
+        self.gateway.rounds.on_tick(&self.context)
+    }
+
     /// The driver may refuse the requests of each flood beyond its room, until the next poll. The
     /// placement says which keys are behind a flood's gate.
     pub fn floods(&self) -> (&Placement, impl Iterator<Item = (&Flood, FloodRoom)> + Clone) {
@@ -467,13 +472,13 @@ impl Sequencer {
         stand_in::poll(&mut self.stand_ins, room, assembler, lane, chain, context);
         context.ward_stuck_at = self.stand_ins.iter().filter_map(StandIn::stuck_at).min();
 
-        self.gateway.leads = lane.group.is_leader();
+        self.gateway.rounds.leads = lane.group.is_leader();
         context.ordering_lane = match lane.group.is_leader() {
             true => self.diversion.lane(lane.commit_timer.waiting(context.now), context),
             false => context.lane,
         };
         self.gateway.receipts_expire = chain.head().receipts_since > LogTime::default();
-        self.gateway.successor_due = lane.group.successor_due();
+        self.gateway.rounds.successor_due = lane.group.successor_due();
         self.gates.poll(context);
         self.reads.poll(&mut self.gateway, (chain.head().epoch, chain.head().time), context);
         // What a trim frees may be needed for the next copy, and throttled requests would take it at once.
