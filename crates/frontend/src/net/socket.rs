@@ -24,7 +24,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::{net::fragments::Fragments, relay::backlog::Watched};
+use crate::{net::fragments::Fragments, relay::backlog::Watched, shares::naps};
 
 /// The HTTP/2 library also limits the small frames that wait in it. Those of one turn stay below that.
 const TURN_BYTES: usize = 64 << 10;
@@ -139,6 +139,7 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Socket<Stream> {
         let before = buffer.filled().len();
         let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
         self.flow.read_in_turn_bytes.store(read_bytes + buffer.filled().len() - before, Relaxed);
+        naps::note_bytes(buffer.filled().len() - before);
         self.flow.fragments.lock().unwrap().scan(&buffer.filled()[before..])?;
         poll
     }
@@ -150,6 +151,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Socket<Stream> {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        naps::note_bytes(bytes.len());
         self.write(context, |stream, context| stream.poll_write(context, bytes))
     }
 
@@ -158,6 +160,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Socket<Stream> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        naps::note_bytes(slices.iter().map(|it| it.len()).sum());
         self.write(context, |stream, context| stream.poll_write_vectored(context, slices))
     }
 

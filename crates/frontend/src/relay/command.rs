@@ -2,7 +2,6 @@
 
 use std::{
     sync::Arc,
-    task::Waker,
     time::{Duration, Instant},
 };
 
@@ -22,6 +21,7 @@ use crate::{
     measures::{procedure_totals::ProcedureTotals, vitals::PastLoads},
     relay::mailbox::{Mailbox, Ticket},
     shares::budget::Reservation,
+    shares::naps::Sleeper,
 };
 
 /// The core spends about as long on this many bytes of a request as on one small request.
@@ -130,7 +130,7 @@ impl Batch {
     /// Answers for a node that has no core.
     pub fn refuse(self, refusal: Refusal) {
         for (ticket, _) in self.submissions {
-            self.mailbox.put(ticket, Answer::Refused(refusal)).into_iter().for_each(Waker::wake);
+            self.mailbox.put(ticket, Answer::Refused(refusal)).into_iter().for_each(Sleeper::wake);
         }
     }
 

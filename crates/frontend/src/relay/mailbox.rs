@@ -12,7 +12,7 @@
 use std::{
     mem,
     sync::{Arc, Mutex},
-    task::{Context, Poll, Waker},
+    task::{Context, Poll},
     time::{Duration, Instant},
 };
 
@@ -23,7 +23,10 @@ use slab::Slab;
 use crate::{
     Batch,
     measures::procedure_totals::{Called, ProcedureTotals},
-    shares::budget::{PoolAccount, Purpose, Reservation, SMALL_BYTES},
+    shares::{
+        budget::{PoolAccount, Purpose, Reservation, SMALL_BYTES},
+        naps::Sleeper,
+    },
 };
 
 /// The core keeps room for this many answers between turns. No tenant pays for that room.
@@ -46,7 +49,7 @@ pub struct Mailbox(Mutex<Contents>, Arc<PoolAccount>);
 #[derive(Default)]
 struct Contents {
     answers: Vec<Letter>,
-    waker: Option<Waker>,
+    waker: Option<Sleeper>,
 }
 
 impl Mailbox {
@@ -55,7 +58,7 @@ impl Mailbox {
     }
 
     /// Returns whom to wake, if anyone is asleep on it.
-    pub fn put(&self, ticket: Ticket, answer: Answer) -> Option<Waker> {
+    pub fn put(&self, ticket: Ticket, answer: Answer) -> Option<Sleeper> {
         self.put_all(&mut vec![self.letter(ticket, answer)])
     }
 
@@ -71,7 +74,7 @@ impl Mailbox {
     }
 
     /// Empties `letters`. Returns whom to wake, if anyone is asleep on it.
-    fn put_all(&self, letters: &mut Vec<Letter>) -> Option<Waker> {
+    fn put_all(&self, letters: &mut Vec<Letter>) -> Option<Sleeper> {
         let mut contents = self.0.lock().unwrap();
         contents.answers.append(letters);
         contents.waker.take()
@@ -81,7 +84,7 @@ impl Mailbox {
     pub fn poll_take(&self, context: &mut Context) -> Poll<Vec<Letter>> {
         let mut contents = self.0.lock().unwrap();
         if contents.answers.is_empty() {
-            contents.waker = Some(context.waker().clone());
+            contents.waker = Some(Sleeper::new(context.waker()));
             return Poll::Pending;
         }
         Poll::Ready(mem::take(&mut *contents).answers)
@@ -214,7 +217,7 @@ impl Waiters {
         }
         wakers.extend(current.and_then(|last| last.put_all(&mut self.letters)));
         self.letters.shrink_to(KEPT_LETTERS);
-        wakers.into_iter().for_each(Waker::wake);
+        wakers.into_iter().for_each(Sleeper::wake);
     }
 }
 
@@ -224,7 +227,7 @@ impl Drop for Waiters {
         for OpenBatch { mailbox, tickets, .. } in self.batches.drain() {
             let wakers =
                 tickets.into_iter().flatten().filter_map(|it| mailbox.put(it.0, Answer::Unknown));
-            wakers.for_each(Waker::wake);
+            wakers.for_each(Sleeper::wake);
         }
     }
 }

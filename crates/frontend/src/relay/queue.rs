@@ -11,7 +11,8 @@
 //! query waiting at a time.
 //!
 //! A wake-up costs the core more than many requests do. So a few requests may be queued without one,
-//! while the core is about to wake for the batch that they would join.
+//! while the core is about to wake for the batch that they would join. It leaves them here in most of its other turns
+//! too, since only requests that are taken together form convoys.
 
 use std::{
     collections::VecDeque,
@@ -22,7 +23,11 @@ use std::{
 use lockstep_model::{Placement, Tenant};
 use lockstep_sequencer::{Flood, FloodRoom};
 
-use crate::{Command, relay::queue_floods::Service, shares::floods::Floods};
+use crate::{
+    Command,
+    relay::queue_floods::Service,
+    shares::{floods::Floods, naps},
+};
 use lockstep_platform::reactor::Inbox;
 
 /// A turn must stay far shorter than an election timeout, however much the clients send.
@@ -46,6 +51,19 @@ struct News {
     weight: usize,
     max_unannounced_weight: usize,
     is_announced: bool,
+    /// When the core took commands, and when its next batch leaves.
+    taken_at: Option<Instant>,
+    next_batch: Option<Instant>,
+}
+
+impl News {
+    /// As in a [nap](naps), requests wait for half of the time that is left at most.
+    fn may_gather(&self, now: Instant) -> bool {
+        let may_wait = self.max_unannounced_weight > 0 && !self.is_announced;
+        self.taken_at.zip(self.next_batch).is_some_and(|(taken_at, next_batch)| {
+            may_wait && next_batch - now > naps::MIN_NAP.max(now - taken_at)
+        })
+    }
 }
 
 #[derive(Default)]
@@ -70,7 +88,8 @@ impl Commands {
 
     /// `tenant` is `None` for the node's own commands.
     pub fn post(&self, tenant: Option<Tenant>, command: Command) {
-        let weight = if command.can_wait_for_tick() { command.weight() } else { usize::MAX };
+        let (may_wait, requests) = (command.can_wait_for_tick(), command.submissions());
+        let weight = if may_wait { command.weight() } else { usize::MAX };
         let mut queues = self.queues.lock().unwrap();
         match queues.iter_mut().find(|queue| queue.tenant == tenant) {
             Some(Queue { commands, requests, service, .. }) => {
@@ -89,13 +108,18 @@ impl Commands {
             }),
         }
         drop(queues);
-        self.announce(|news| news.weight = news.weight.saturating_add(weight));
+        self.announce(|news| {
+            news.weight = news.weight.saturating_add(weight);
+            naps::note_requests(requests, news.next_batch.filter(|_| may_wait));
+        });
     }
 
-    /// The core says before each wait whether it will wake in time for the next batch anyway.
-    pub fn let_requests_wait(&self, may_wait: bool) {
+    /// The core says before each wait whether it will wake in time for the next batch anyway, and when that leaves.
+    pub fn let_requests_wait(&self, may_wait: bool, next_batch: Option<Instant>) {
         let max_weight = if may_wait { MAX_UNANNOUNCED_WEIGHT } else { 0 };
-        self.announce(|news| news.max_unannounced_weight = max_weight);
+        self.announce(|news| {
+            (news.max_unannounced_weight, news.next_batch) = (max_weight, next_batch)
+        });
     }
 
     /// Changes the news, and wakes the core if it must now hear of them.
@@ -112,9 +136,14 @@ impl Commands {
 
     /// The commands for one turn of the core. If any are left, the core's next wait ends at once.
     pub fn take_turn(&self) -> Vec<Command> {
-        self.announce(|news| (news.weight, news.is_announced) = (0, false));
+        let (now, mut news) = (Instant::now(), self.news.lock().unwrap());
+        if news.may_gather(now) {
+            return Vec::new();
+        }
+        (news.weight, news.is_announced, news.taken_at) = (0, false, Some(now));
+        drop(news);
         let mut queues = self.queues.lock().unwrap();
-        let (mut taken, mut weight, now) = (Vec::new(), 0, Instant::now());
+        let (mut taken, mut weight) = (Vec::new(), 0);
         let part = WEIGHT_PER_TURN.div_ceil(queues.len().max(1));
         for _ in 0..queues.len() {
             let mut queue = queues.pop_front().expect("counted");
@@ -256,17 +285,25 @@ pub(crate) mod tests {
             let batch = old_batch((0..count).map(|number| ("trade", format!("player{number}"))));
             commands.post(Some(Tenant(2)), Command::Submit(batch));
         };
-        let causes: [&dyn Fn(); 3] = [&|| post(1), &|| commands.let_requests_wait(false), &|| {
-            commands.post(None, Command::Stop)
-        }];
+        let causes: [&dyn Fn(); 3] =
+            [&|| post(1), &|| commands.let_requests_wait(false, None), &|| {
+                commands.post(None, Command::Stop)
+            }];
         for cause in causes {
-            commands.let_requests_wait(true);
+            commands.take_turn();
+            commands.let_requests_wait(true, Some(Instant::now() + Duration::from_secs(3600)));
             post(MAX_UNANNOUNCED_WEIGHT);
-            assert!(!is_woken());
+            assert!(!is_woken() && commands.take_turn().is_empty());
             cause();
             assert!(is_woken());
             assert!(!commands.take_turn().is_empty());
         }
+        commands.let_requests_wait(true, Some(Instant::now()));
+        post(1);
+        assert!(
+            !is_woken() && !commands.take_turn().is_empty(),
+            "it must be in time for its batch"
+        );
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! A replica's record of who waits for which read of bounded age.
 
-use std::{sync::Arc, task::Waker, time::Instant};
+use std::{sync::Arc, time::Instant};
 
 use lockstep_executor::{ReadId, Replica};
 use lockstep_model::{
@@ -11,7 +11,7 @@ use lockstep_sequencer::{Answer, Refusal};
 use slab::Slab;
 
 use super::mailbox::{Mailbox, Ticket};
-use crate::Batch;
+use crate::{Batch, shares::naps::Sleeper};
 
 #[derive(Default)]
 pub struct Readers(Slab<(Arc<Mailbox>, Ticket)>);
@@ -33,7 +33,7 @@ impl Readers {
             let declined = |decline| Answer::Refused(Refusal::Declined(decline));
             mailbox.put(ticket, found.map_or_else(declined, Answer::Read))
         }));
-        wakers.into_iter().for_each(Waker::wake);
+        wakers.into_iter().for_each(Sleeper::wake);
     }
 }
 

@@ -35,7 +35,8 @@ use crate::{
     },
     shares::{
         budget::{LARGE_BYTES, Purpose, Reservation, SMALL_BYTES},
-        workers::{nap_when_idle, on_helper},
+        naps,
+        workers::on_helper,
     },
 };
 
@@ -150,7 +151,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
                     floods.refusal_of(&encoded, self.client.grant.tenant, log_time)
             {
                 answers.push_encoded(sequence, &refusal.encoded);
-                nap_when_idle();
+                naps::note_refusal();
                 continue;
             }
             taken += 1;

@@ -2,6 +2,7 @@
 
 pub mod budget;
 pub mod floods;
+pub mod naps;
 pub mod page_room;
 pub mod tenants;
 pub mod workers;

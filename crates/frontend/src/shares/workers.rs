@@ -10,11 +10,9 @@
 //! bounded: tenants beyond [`MAX_CREWS`] share the least used crew.
 
 use std::{
-    cell::Cell,
     io, panic,
     sync::{Arc, Mutex},
-    thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    thread::JoinHandle,
 };
 
 use tokio::{
@@ -24,16 +22,11 @@ use tokio::{
 
 use lockstep_platform::threads;
 
+use super::naps;
+
 const MAX_CREWS: usize = 8;
 /// Added to the process's own, for the threads behind [`on_helper`].
 const HELPER_NICENESS: i32 = 10;
-/// See [`nap_when_idle`]. It is under half of the default epoch.
-const MIN_NAP: Duration = Duration::from_millis(2);
-const MAX_NAP: Duration = Duration::from_millis(8);
-/// A nap is this many times as long as the work before it, so it grows when the processor is scarce.
-const NAP_FACTOR: u32 = 4;
-
-thread_local!(static REFUSING_SINCE: Cell<Option<Instant>> = const { Cell::new(None) });
 
 pub struct Workers {
     pub lobby: Crew,
@@ -108,11 +101,8 @@ impl Worker {
     fn start() -> io::Result<Worker> {
         let runtime = runtime::Builder::new_current_thread()
             .enable_all()
-            .on_thread_park(|| {
-                if let Some(since) = REFUSING_SINCE.take() {
-                    thread::sleep((since.elapsed() * NAP_FACTOR).clamp(MIN_NAP, MAX_NAP));
-                }
-            })
+            .on_thread_park(naps::before_park)
+            .on_thread_unpark(naps::after_park)
             // These three apply to the helper alone. On Linux, niceness belongs to a thread.
             .max_blocking_threads(1)
             .thread_name("api-helper")
@@ -123,13 +113,6 @@ impl Worker {
         let thread = threads::spawn("api", move || _ = runtime.block_on(stopped));
         Ok(Worker { handle, stop, thread })
     }
-}
-
-/// Has this thread sleep briefly when it next runs out of work, instead of waking for the next frame.
-/// A wake-up with its read and write costs as much as dozens of refusals, so a flood is cheaper in bulk.
-#[inline]
-pub fn nap_when_idle() {
-    REFUSING_SINCE.set(REFUSING_SINCE.get().or_else(|| Some(Instant::now())));
 }
 
 /// Runs long work on this thread's helper, which has a low priority and does one job at a time. The

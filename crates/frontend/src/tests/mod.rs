@@ -13,7 +13,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
-    task::Waker,
     thread,
     time::{Duration, Instant},
 };
@@ -70,7 +69,11 @@ pub fn serve(frontend: Frontend, mut reactor: Reactor, answers: Vec<Answer>) -> 
                 let Command::Submit(batch) = command else { continue };
                 for (ticket, _) in batch.submissions {
                     let answer = answers[count.fetch_add(1, SeqCst) % answers.len()].clone();
-                    batch.mailbox.put(ticket, answer).into_iter().for_each(Waker::wake);
+                    batch
+                        .mailbox
+                        .put(ticket, answer)
+                        .into_iter()
+                        .for_each(crate::shares::naps::Sleeper::wake);
                 }
             }
         }

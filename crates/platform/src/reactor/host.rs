@@ -141,6 +141,10 @@ impl Host {
         Time::default() + self.started.elapsed()
     }
 
+    pub(super) fn instant_of(&self, time: Time) -> Instant {
+        self.started + (time - Time::default())
+    }
+
     pub(super) fn registry(&self) -> &Registry {
         &self.registry
     }

@@ -9,7 +9,7 @@ use std::{
     os::fd::AsRawFd,
     panic::{self, AssertUnwindSafe},
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 pub use host::Host;
@@ -97,6 +97,10 @@ impl Reactor {
 
     pub fn now(&self) -> Time {
         self.seat.host.now()
+    }
+
+    pub fn instant_of(&self, time: Time) -> Instant {
+        self.seat.host.instant_of(time)
     }
 
     /// The time since the start that was not spent waiting.
