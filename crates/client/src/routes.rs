@@ -15,7 +15,11 @@ use std::time::Duration;
 use lockstep_model::LaneId;
 use tokio::{sync::mpsc, time::Instant};
 
-use crate::{Request, link::Frame, relief::Relief};
+use crate::{
+    Request,
+    link::Frame,
+    relief::{Load, Relief},
+};
 
 /// A frame is sent at the end of the multiplexer's turn, or once it is this large.
 pub(crate) const FRAME_BYTES: usize = 64 << 10;
@@ -179,11 +183,11 @@ pub(crate) fn depose_quiet(routes: &mut [Route], from: usize) {
 }
 
 /// The sequencer on route `from` has said how busy it is.
-pub(crate) fn hear_load(routes: &mut [Route], from: usize, busy_share: f64) {
-    routes[from].busy_share = busy_share;
+pub(crate) fn hear_load(routes: &mut [Route], from: usize, load: Load) {
+    routes[from].busy_share = load.busy_share;
     let followers = routes.iter().filter(|it| routes[from].leader && it.can_relieve(&routes[from]));
     let mean = followers.map(|it| it.busy_share).reduce(f64::midpoint);
-    routes[from].relief.adjust(busy_share, mean);
+    routes[from].relief.adjust(load, mean);
 }
 
 /// The best route for the first copy of a request whose home this lane feeds.
@@ -235,7 +239,7 @@ mod tests {
     }
 
     #[test]
-    fn followers_on_other_machines_take_requests_only_while_their_leader_is_full() {
+    fn followers_on_other_machines_take_requests_only_while_their_leader_is_full_of_them() {
         let member = |(zone, address)| Route {
             stream: Some(mpsc::channel(1).0),
             leader: zone == 0,
@@ -243,13 +247,16 @@ mod tests {
             ..Route::new(String::new(), 0, zone).at(address)
         };
         let mut routes = Vec::from_iter((0..).zip(["a:1", "a:2", "b:1"]).map(member));
-        let mut used_at = |busy_share| {
-            (0..4).for_each(|_| hear_load(&mut routes, 0, busy_share));
+        let mut used_at = |(busy_share, answers_per_second)| {
+            (0..4).for_each(|_| hear_load(&mut routes, 0, Load { busy_share, answers_per_second }));
             let firsts = Vec::from_iter((0..200).filter_map(|_| first(&routes, Some(LaneId(0)))));
             [0, 1, 2].map(|route| firsts.contains(&route))
         };
         let (alone, relieved) = ([true, false, false], [true, false, true]);
-        assert_eq!([0.7, 0.9, 0.7, 0.5].map(&mut used_at), [alone, relieved, relieved, alone]);
+        let of_many = [0.8, 0.95, 0.8, 0.5].map(|busy_share| (busy_share, 100e3));
+        assert_eq!(of_many.map(&mut used_at), [alone, relieved, relieved, alone]);
+        let when_full = [40e3, 100e3, 40e3, 20e3].map(|rate| (1.0, rate));
+        assert_eq!(when_full.map(&mut used_at), [alone, relieved, relieved, alone]);
     }
 
     #[test]
