@@ -77,7 +77,7 @@ tools/experiment --partitions 36 --lanes 3 --up=--delay-ms=1 --server-cpus 0-25 
 ## Threads
 
 Each replica keeps a thread for what blocks: opening its store, founding, and waiting for its jobs at the end. Between those it lends its loop to the process, and any thread that is waiting runs it.
-One thread polls for all, and another wakes for each 0.5 ms in which none was idle. That interval was chosen by arithmetic, and not tuned.
+One thread polls for all, and another wakes for each 0.5 ms in which none was idle. That interval was chosen by arithmetic, and not tuned. Several now [wake together](outside-the-core.md#each-change) for a long round.
 
 | Considered, and not built | Why not |
 |---|---|
