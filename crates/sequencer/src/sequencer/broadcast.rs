@@ -31,7 +31,7 @@ impl Sequencer {
         let has_news = self.standing.leads != self.lane.group.is_leader()
             || self.standing.is_active != context.trail.is_active()
             || self.standing.trails != context.trail.is_trailing();
-        let watching = self.review.needs_watching || !self.health_issues.is_empty();
+        let watching = self.dispatcher.needs_watching() || !self.health_issues.is_empty();
         if !(regular || has_news || (watching && context.is_due(self.next_health_issue_check))) {
             return;
         }

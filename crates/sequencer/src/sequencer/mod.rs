@@ -10,7 +10,6 @@
 mod broadcast;
 mod handover;
 mod receive;
-mod review;
 mod status;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -51,7 +50,6 @@ pub struct Sequencer {
     config_changes: ConfigChanges,
     assembler: Assembler,
     dispatcher: Dispatcher,
-    review: review::Review,
     /// One for each ward.
     deputies: Vec<Deputy>,
     stand_ins: Vec<StandIn>,
@@ -114,7 +112,6 @@ impl Sequencer {
             config_changes: ConfigChanges::default(),
             assembler: Assembler::new(context.lane, &context),
             dispatcher: Dispatcher::new(context.lane, &context),
-            review: Default::default(),
             deputies,
             stand_ins: Vec::new(),
             router: Router::new(&context),
@@ -433,7 +430,7 @@ impl Sequencer {
             };
             epoch_member.advance_cuts(has_deputy, context);
             let releasable = self.releasable.iter().copied().min().expect("there is a lane");
-            epoch_member.oldest_watermark = self.review.oldest_watermark;
+            epoch_member.oldest_watermark = dispatcher.oldest_watermark();
             epoch_member.poll(chain, releasable, context);
         }
 
@@ -453,17 +450,25 @@ impl Sequencer {
         let in_touch = chain.is_in_touch(context.now) && !assembler.is_stalled(context.now);
         let head = in_touch.then(|| chain.head().epoch);
         self.catch_up.follow(assembler, chain, context);
+        if self.catch_up.holds_slices(context) {
+            dispatcher.forget_guests(context.me.zone());
+        } else {
+            dispatcher.feed(chain, assembler.done(), head, context);
+        }
+        dispatcher.lend_by_proxy(chain, context);
         if head.is_some_and(|it| {
             it == assembler.done() || context.trail.holds(assembler.done().next())
         }) {
             self.level_at = context.now;
         }
-        self.review_partitions(head);
-        let Sequencer { context, chain, assembler, lane, .. } = self;
+        // A new watermark builds on the last one, which may be in any epoch up to the head.
+        if head == Some(assembler.done()) {
+            dispatcher.release_log(lane, assembler, chain, context);
+        }
         let memory = &context.settings.memory;
         let shares = self.deputies.len() * memory.max_log_bytes() + memory.log_bytes;
         let copy_bytes: usize = self.deputies.iter().map(Deputy::copy_bytes).sum();
-        let room = shares.saturating_sub(copy_bytes + self.review.slice_bytes);
+        let room = shares.saturating_sub(copy_bytes + dispatcher.slice_bytes());
         stand_in::poll(&mut self.stand_ins, room, assembler, lane, chain, context);
         context.ward_stuck_at = self.stand_ins.iter().filter_map(StandIn::stuck_at).min();
 
@@ -515,7 +520,7 @@ impl Sequencer {
             Role::Active
         } else if self.gateway.pending() + self.reads.pending() > 0
             || !self.stand_ins.is_empty()
-            || self.review.has_stranded
+            || self.dispatcher.has_stranded()
         {
             Role::Prompt
         } else {

@@ -17,9 +17,6 @@ impl Sequencer {
     pub fn receive(&mut self, now: Time, from: NodeId, mut message: Message) {
         let context = &mut self.context;
         context.now = now;
-        if concerns_partitions(&message) {
-            self.review.demand();
-        }
         if let NodeId::Sequencer(lane, zone) = from {
             context.routes.hear(lane, zone, now);
         }
@@ -325,31 +322,6 @@ impl Sequencer {
             }
         }
     }
-}
-
-/// False for the messages that are frequent, and change nothing that a [review](super::review) looks at.
-fn concerns_partitions(message: &Message) -> bool {
-    !matches!(
-        message,
-        Message::Consensus(..)
-            | Message::RowSets(_)
-            | Message::ExecResults { .. }
-            | Message::Order(
-                Order::Propose { .. }
-                    | Order::Parts { .. }
-                    | Order::Asks(_)
-                    | Order::Grants(_)
-                    | Order::Held { .. }
-                    | Order::Cut { .. }
-                    | Order::SyncedEntry { .. }
-                    | Order::SyncedEpochs { .. }
-                    | Order::Epochs { .. }
-                    | Order::Committed { .. }
-                    | Order::Late { .. }
-                    | Order::Ping { .. }
-                    | Order::Pong { .. }
-            )
-    )
 }
 
 fn deputy_for(ward: LaneId, deputies: &mut [Deputy]) -> Option<&mut Deputy> {
