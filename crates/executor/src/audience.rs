@@ -1,7 +1,7 @@
 //! The sequencers that take this replica's results and row sets.
 //!
 //! One replica of each partition is *active*: its lane's leader takes all that it makes. The others *trail*, and
-//! send nothing (`sequencer/src/path/trail.rs`). Each feed says which a replica is. A leader whose own replica is
+//! send nothing (`sequencer/src/path/trail.rs`). Its dispatcher tells a replica which it is. A leader whose own replica is
 //! late invites a trailing one, which is then active for that leader besides being fed by its own dispatcher.
 //!
 //! Results for a caller at another member of the lane go straight there. That member's own replica sends its results

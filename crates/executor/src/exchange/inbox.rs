@@ -65,6 +65,9 @@ pub struct Inbox {
     /// Of each pool.
     max_bytes: usize,
     pub timers: PullTimers,
+    /// Added to their grace while the replica trails. Its row sets are late when the active replicas are, and it
+    /// would only ask replicas that wait as well.
+    pub patience: Duration,
     /// Probes are paced by a token bucket. Each takes this long to pay for, and all are paid for by then.
     pub probe_cost: Duration,
     probes_paid_at: Time,
@@ -143,7 +146,7 @@ impl Inbox {
     /// When to ask for the row sets of a task that is admitted now. In a replay nobody will send them unasked.
     #[inline]
     pub fn first_pull(&self, now: Time, replaying: bool) -> Pull {
-        if replaying { Pull::AT_ONCE } else { Pull::after_grace(now, &self.timers) }
+        if replaying { Pull::AT_ONCE } else { Pull::after_grace(now + self.patience, &self.timers) }
     }
 
     /// Notes that an admitted task needs a row set.

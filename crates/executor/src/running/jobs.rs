@@ -200,7 +200,7 @@ impl Running {
     }
 
     /// Whether some work cannot go on until another checkpoint has been taken.
-    fn awaits_checkpoint(&self) -> bool {
+    pub(super) fn awaits_checkpoint(&self) -> bool {
         // Only a checkpoint shows how much of what was written is growth, and only checkpoints set off
         // the compaction that frees the rest. Several must fit in the room, with what is written meanwhile.
         let room = self.disk_room.bytes;

@@ -241,6 +241,9 @@ impl Running {
     ) -> Result<(), Fault> {
         self.heed_disk(context)?;
         self.tend_snapshots(context);
+        let trails = !self.is_active(context.now);
+        self.scheduler.exchange_mut().inbox.patience =
+            context.tuning.path.resend.max_age * u32::from(trails);
         if self.is_checked() {
             self.execute(context)?;
         }

@@ -3,8 +3,8 @@
 //! `sequencer/src/dispatch/vouching.rs` explains the protocol. A checkpoint is taken as usual, but is stored only once
 //! every row set that it rests on has been vouched for.
 //!
-//! A partition that is down, or has one replica left, vouches for nothing. So the wait is bounded: briefly if some work
-//! waits for the checkpoint, though still for longer than an alarm takes while the trailing replicas keep up.
+//! A partition that is down, or has one replica left, vouches for nothing. So the wait is bounded. It is brief if the
+//! next checkpoint is due, and briefer still while work waits for one checkpoint after another.
 
 use lockstep_model::{
     Epoch, Event, Time,
@@ -14,6 +14,9 @@ use lockstep_model::{
 use super::Running;
 use crate::{context::Context, job::Work};
 
+/// While checkpoints limit the throughput, waiting adds at most this fraction to the time between two.
+const MAX_WAIT_DIVISOR: u32 = 8;
+
 #[derive(Default)]
 pub struct Vouching {
     pub vouched: Epoch,
@@ -21,6 +24,8 @@ pub struct Vouching {
     borrowed_through: Epoch,
     /// A checkpoint that waits, with its `borrowed_through`.
     held: Option<(Work, Epoch)>,
+    /// When the last one stopped waiting.
+    released_at: Time,
     reported_at: Time,
     was_active: bool,
 }
@@ -44,6 +49,14 @@ impl Running {
         let tuning = &context.tuning.path;
         let wait = match self.checkpoint_has_time(context) {
             true => tuning.wait_for_vouching,
+            false
+                if self.is_checkpoint_awaited
+                    || self.awaits_checkpoint()
+                    || self.asked_through.is_some() =>
+            {
+                let since_last = self.last_checkpoint.0 - self.vouching.released_at;
+                tuning.pressed_wait_for_vouching.min(since_last / MAX_WAIT_DIVISOR)
+            }
             false => tuning.pressed_wait_for_vouching,
         };
         let (deadline, is_vouched) =
@@ -52,6 +65,7 @@ impl Running {
             Some((checkpoint, _)) => {
                 context.counters.add(Event::StoredUnvouched, usize::from(!is_vouched));
                 self.last_checkpoint = (context.now, context.now);
+                self.vouching.released_at = context.now;
                 context.start(checkpoint);
             }
             None => context.wake_by(deadline),
@@ -64,7 +78,7 @@ impl Running {
         self.vouching.was_active |= self.is_active(now);
         let (last, has_news) =
             (self.vouching.reported_at, !self.scheduler.exchange().digests.is_empty());
-        if (has_pulled && now >= last + period / 2) || (has_news && now >= last + 2 * period) {
+        if (has_pulled && now >= last + period * 3 / 4) || (has_news && now >= last + 2 * period) {
             let history = &self.scheduler.hash_history;
             let (open, complete) =
                 (Vec::from_iter(history.sums().open().map(|it| it.0)), history.complete());

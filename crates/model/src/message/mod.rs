@@ -236,8 +236,8 @@ pub enum Order {
     HandedBack(BatchId),
     /// Goes with each regular status broadcast.
     Clock(Clock),
-    /// A replica's [`Up::Digests`], passed on to the other members of its lane.
-    Digests((PartitionId, Zone), Digests),
+    /// Some replicas' [`Up::Digests`], passed on to the other members of their lane.
+    Digests(Vec<((PartitionId, Zone), Digests)>),
     /// Goes with each regular status broadcast: two replicas of each of the lane's partitions agree up to here.
     Vouched(Epoch),
     /// A wrong row set was found this long ago, and may have spread.
@@ -400,8 +400,8 @@ pub enum Down {
     Watermarks(Vec<Watermark>),
     /// Somebody [wants](Reclaim) to drop what it keeps for the replica up to this epoch.
     WantCheckpoint(Epoch),
-    /// Whether the sender takes the replica's results and row sets, for the length of a lease. It comes before
-    /// each feed. From a sequencer that does not feed the replica, it is an *invitation* to pull.
+    /// Whether the sender takes the replica's results and row sets, for the length of a lease. It comes with
+    /// the feeds. From a sequencer that does not feed the replica, it is an *invitation* to pull.
     Active(bool),
     /// Two replicas of every partition agree on all that they have made up to this epoch.
     Vouched(Epoch),

@@ -50,6 +50,7 @@ impl Dispatcher {
     ) {
         self.ask_for_checkpoints(context);
         self.settle_disputes(context);
+        self.pass_on_digests(context);
         // Most of a follower's turns are for its logs. Its replicas wait for the next batch, and so can their chores.
         let (released, now) = (context.trail.released(), context.now);
         if context.trail.is_trailing()
@@ -69,12 +70,14 @@ impl Dispatcher {
         let timed =
             newest.filter(|record| chain.config_of(record).is_some_and(|it| it.backup.is_some()));
         self.has_stranded = false;
+        let hedged = self.partitions.values().filter(|fed| fed.hedge.has_sibling()).count();
+        let is_overloaded = hedged > (self.partitions.len() / 4).max(1);
         let zones = context.routes.nearest(context.now, &context.tuning.sequencer.status);
         for (&partition, fed) in &mut self.partitions {
             fed.choose_active(
                 partition,
                 fed.ledger.rank(zones, context.now),
-                head.is_some(),
+                (head.is_some(), is_overloaded),
                 context,
             );
             for envelope in &mut fed.subscribers {
@@ -83,9 +86,8 @@ impl Dispatcher {
                 self.has_stranded |= subscriber.is_stranded(fed.slice_buffer.base());
                 let is_active = fed.hedge.is_active(subscriber.node.zone());
                 subscriber.feed(&fed.slice_buffer, chain, assembled, head, is_active, context);
-                if subscriber.was_just_fed(context) && subscriber.vouched < self.vouching.through {
-                    subscriber.vouched = self.vouching.through;
-                    context.send(subscriber.node, Down::Vouched(subscriber.vouched));
+                if subscriber.was_just_told(context) {
+                    context.send(subscriber.node, Down::Vouched(self.vouching.through));
                 }
                 let is_awaited = subscriber.watermarks_moved_in < self.watermarks_moved_in
                     && self.lenders.has_one_from(subscriber.node);

@@ -3,7 +3,7 @@
 //! An active replica gets each slice at once, and sends its results and row sets. If it stalls, so do all its callers
 //! and all who borrow from it. The leader then *hedges*: it invites a trailing sibling to pull from it too. The sibling
 //! sends what it has lately made, catches up within a few epochs' work, and runs beside the late one. The first copy of
-//! each result and row set is used. The third replica joins only if the second does not work either.
+//! each result and row set is used. The third replica joins only if the second is late too.
 //!
 //! Among hundreds of replicas one is often late for a moment, so a hedge lasts in proportion to the delay that
 //! caused it. In an overload the sibling is as late, and would only add frames, so such a hedge is given up for a while.
@@ -39,6 +39,10 @@ impl Hedge {
         self.roles[zone.index()].is_some()
     }
 
+    pub fn has_sibling(&self) -> bool {
+        self.roles.iter().flatten().count() > 1
+    }
+
     fn note_delays(&mut self, second: Zone, are_both_late: bool, context: &Context) {
         let (now, tuning) = (context.now, &context.tuning.path);
         self.both_late_since = are_both_late.then(|| self.both_late_since.unwrap_or(now));
@@ -50,12 +54,13 @@ impl Hedge {
 }
 
 impl FedPartition {
-    /// `zones` are in the order of preference. No hedge begins unless this sequencer `is_in_touch`.
+    /// `zones` are in the order of preference. No hedge begins unless this sequencer `is_in_touch`. The lane `is_overloaded`
+    /// if many of its partitions have a hedge. One that is late alone, like a drop's host, may have all its replicas.
     pub(super) fn choose_active(
         &mut self,
         partition: PartitionId,
         zones: [Zone; 3],
-        is_in_touch: bool,
+        (is_in_touch, is_overloaded): (bool, bool),
         context: &mut Context,
     ) {
         let (now, base) = (context.now, self.slice_buffer.base());
@@ -68,7 +73,7 @@ impl FedPartition {
                     .as_ref()
                     .is_some_and(|it| it.delay(context).is_some())
             };
-            let are_both_late = zones[..2].iter().all(is_late);
+            let are_both_late = is_overloaded && zones[..2].iter().all(is_late);
             self.hedge.note_delays(zones[1], are_both_late, context);
         }
         let may_hedge_delay = now >= self.hedge.futile_until;
@@ -110,7 +115,7 @@ impl FedPartition {
                 None if rank > 0 && !context.is_due(role.since + patience) => None,
                 Some(it) if it.is_working(base, context) => it
                     .delay(context)
-                    .filter(|_| rank == 0 && may_hedge_delay)
+                    .filter(|_| may_hedge_delay && (rank == 0 || !is_overloaded))
                     .map(|it| max.min(it * HEDGE_PER_DELAY)),
                 _ => Some(patience * HEDGE_PER_DELAY),
             };

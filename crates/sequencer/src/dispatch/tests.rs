@@ -125,7 +125,7 @@ fn a_sibling_is_invited_while_the_subscriber_needs_slices_that_are_gone() {
         task_share_bytes: 0,
     };
     dispatcher.receive(PARTITION, Zone(0), pull, &mut context);
-    dispatcher.fed(PARTITION).choose_active(PARTITION, Zone::ALL, true, &mut context);
+    dispatcher.fed(PARTITION).choose_active(PARTITION, Zone::ALL, (true, false), &mut context);
     assert_eq!(context.counters.get(Event::Hedged), 1);
 }
 

@@ -19,7 +19,7 @@ use lockstep_model::{
 };
 
 use super::Dispatcher;
-use crate::context::Context;
+use crate::{context::Context, path::Urgency};
 
 /// The digests that a replica which is behind can still be compared with.
 const MAX_KEPT_EPOCHS: usize = 1024;
@@ -43,6 +43,9 @@ pub struct Vouching {
     by_lane: BTreeMap<LaneId, Epoch>,
     pub through: Epoch,
     has_disputes: bool,
+    /// The reports that the lane's other members have yet to get, and when the first came.
+    unsent: Vec<((PartitionId, Zone), Digests)>,
+    unsent_since: Time,
     alarm: Option<Alarm>,
 }
 
@@ -125,6 +128,33 @@ impl Ledger {
 }
 
 impl Dispatcher {
+    /// Takes in a report that has come straight from its replica.
+    pub fn hear_own_digests(
+        &mut self,
+        replica: (PartitionId, Zone),
+        report: Digests,
+        context: &Context,
+    ) {
+        if self.vouching.unsent.is_empty() {
+            self.vouching.unsent_since = context.now;
+        }
+        self.vouching.unsent.push((replica, report.clone()));
+        self.hear_digests(replica, report, context);
+    }
+
+    /// All members compare, so that no epoch goes unchecked when the leader changes.
+    pub fn pass_on_digests(&mut self, context: &mut Context) {
+        let Vouching { unsent, unsent_since, .. } = &mut self.vouching;
+        let wait = context.tuning.path.trail / 3;
+        if !unsent.is_empty() && context.is_chore_due(*unsent_since + wait) {
+            let reports = Order::Digests(std::mem::take(unsent));
+            for steps in 1..=2 {
+                let sibling = NodeId::Sequencer(context.lane, context.me.zone().plus(steps));
+                context.hold(sibling, reports.clone(), Urgency::By(context.now + wait));
+            }
+        }
+    }
+
     pub fn hear_digests(
         &mut self,
         (partition, zone): (PartitionId, Zone),

@@ -107,8 +107,19 @@ impl Gateway {
         *rounds_so_far += 1;
         let wanted = wanted.into_iter().map(|(home, run)| (home, run.into())).collect();
         let round = Round { ticket, began: context.now, has_asked_all, wanted, held };
+        // The quickest may have been active only for a hedge, and a trailing replica answers late.
+        let leader_of =
+            |lane| context.routes.first(lane, context.now, &context.tuning.sequencer.status);
+        let (leaders, placement) = (
+            Vec::from_iter(context.topology.all_lanes().map(leader_of)),
+            context.placement.clone(),
+        );
         round.ask(
-            |home, zone| has_asked_all || quickest.get(&home).is_none_or(|&it| it == zone),
+            |home, zone| {
+                has_asked_all
+                    || zone == leaders[placement.dispatcher_of(home).index()]
+                    || quickest.get(&home).is_none_or(|&it| it == zone)
+            },
             context,
         );
         rounds.push_back(round);

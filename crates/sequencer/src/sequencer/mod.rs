@@ -452,6 +452,7 @@ impl Sequencer {
         self.catch_up.follow(assembler, chain, context);
         if self.catch_up.holds_slices(context) {
             dispatcher.forget_guests(context.me.zone());
+            dispatcher.pass_on_digests(context);
         } else {
             dispatcher.feed(chain, assembler.done(), head, context);
         }

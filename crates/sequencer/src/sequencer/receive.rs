@@ -51,16 +51,7 @@ impl Sequencer {
                 self.reads.want_floor(from, ticket, &mut self.gateway, now)
             }
             (Message::Up(Up::Digests(report)), NodeId::Replica(partition, zone)) => {
-                for steps in 1..=2 {
-                    let sibling = NodeId::Sequencer(context.lane, context.me.zone().plus(steps));
-                    let urgency = Urgency::By(now + context.tuning.path.trail / 2);
-                    context.hold(
-                        sibling,
-                        Order::Digests((partition, zone), report.clone()),
-                        urgency,
-                    );
-                }
-                self.dispatcher.hear_digests((partition, zone), report, context)
+                self.dispatcher.hear_own_digests((partition, zone), report, context)
             }
             (Message::Up(message), NodeId::Replica(partition, zone)) => {
                 if let Up::Checkpoint { ref watermark, durable, branch } = message {
@@ -215,8 +206,10 @@ impl Sequencer {
                 let from_leader = !records.is_empty();
                 self.chain.receive(leader, records, false, from_leader, context, observe);
             }
-            (Order::Digests(replica, report), _) => {
-                self.dispatcher.hear_digests(replica, report, context)
+            (Order::Digests(reports), _) => {
+                for (replica, report) in reports {
+                    self.dispatcher.hear_digests(replica, report, context);
+                }
             }
             (Order::Vouched(epoch), _) => self.dispatcher.hear_vouched(from_lane, epoch, context),
             (Order::Alarm(age), _) => self.dispatcher.hear_alarm(context.now.before(age), false),
