@@ -1,6 +1,6 @@
 # What a trade costs inside a replica
 
-**A cold trade costs about a quarter less, where the aim was half. A warm one costs hardly less, where the aim was 30%.**
+**A cold trade costs about a sixth less, where the aim was half. A warm one costs hardly less, where the aim was 30%.**
 
 ## The problem
 
@@ -39,12 +39,25 @@ Of the 104, the cache took a quarter, the kernel's reads a seventh, searching th
 | A task that lacks a row waits for it after its first attempt, and not its second. Pages of the index are prefetched, and a block's buffer is kept | with thinning: **104 → 90.5 µs,** and 90 → 74 |
 | **Reading ahead.** A table whose reads mostly miss is left to the job, which searches once and begins all its reads together. A job takes 32 loads, and not 16. Rows of up to 512 bytes are hashed in batches | **90.5 → 87.7 µs,** and the executor's part 67 → 54. The hashing of that is about 1% |
 | A roomy store lists its files 5 times a checkpoint, and not 17 | the listings had taken 2.5%, and grow with the store. Not measured afterwards |
+| A page of records is searched without building each record | that search had taken 3.5% of the replicas on 30 machines. Not measured afterwards |
 
 Reading ahead saves little CPU. It is kept because the executor, on which a drop waits, no longer makes the system calls, and because a job's reads had waited for the disk one by one once the budget for [loads at once](loads-at-once.md) was spent.
 
 Thinning costs a read, usually from the kernel's cache, if a player soon uses an item again that was written a checkpoint or more ago. It never drops what a load has brought, so it needs to know of no lock.
 
-BENCH
+### At full size
+
+One run, with 200,000 players, 4 GiB, 2,000 trades/s and the backup on. Two of the replicas trailed. The figures cover 40 s, which began 130 s after the traffic.
+
+| Replica | µs a trade | Busy | In the 130 s before, while the backup's base was copied |
+|---|---|---|---|
+| the one that answers | 106 | **21%,** where the aim is 20 | up to 29% |
+| one that trails | 62 | 12% | 12 to 14% |
+| one that trails, and feeds the backup | 104 | 21% | up to 84% |
+
+The rows follow the roles, which two of the replicas seem to have exchanged during the run. An earlier run of `fcd08019`, with no backup, took 207 µs. It was not run beside this one, so much of the difference may be the machine's.
+
+**A drop's host at 60,000/s is not measured.** `drop-host` in `tests/speed` is the load for it. On four shared cores, its traffic ran cleanly at 10,000 claims/s with small stores. At 20,000, with local buyers, 6% were refused before these changes and 9% after, with the whole cluster short of cores.
 
 ## The warm trade
 
