@@ -51,6 +51,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [first version](first-version.md) | `v0.1.0` and its figures |
 | [earlier figures](earlier-figures.md), [the fixes up to format 13](format-13-fixes.md) | what the report and the changelog said of earlier commits |
 | [recovery](recovery.md) | checkpoints in mid-epoch, dead partitions, fetching state |
+| [transfer by files](transfer-by-files.md) | a state transfer copies tables, follows with checkpoints, and is proven while the replica serves |
 | [catching up](catch-up.md) | one retry schedule for five protocols, and what still differs between them |
 | [what a replica asserts](executor-invariants.md) | what panics, what is a fault, and what is repaired |
 | [stuck work](stuck-work.md) | requests that wait for a dead partition give up their memory; room is reserved before a loan is fetched |

@@ -93,7 +93,7 @@ def real_size(scale: float) -> dict[str, Load]:
     players = f"--players {round(200_000 * scale)} --rate 2000 --max-wait 480"
     large = f"{players} --items 8 --item-bytes 6250"
     many = f"{players} --items 200 --item-bytes 250"
-    disk, serves = {"disk GB": 20 * scale}, {"serves s": 120 * scale}
+    disk, serves = {"disk GB": 20 * scale}, {"serves s": 60 * scale}
     # The load goes on for longer than a replica may take to serve.
     recovery = round(150 * scale)
     # Four partitions of a quarter of the size take the same disk.

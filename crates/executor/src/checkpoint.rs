@@ -8,8 +8,7 @@
 //!
 //! Taking a checkpoint costs the executor's thread a swap of the write buffer and a copy of the
 //! queued tasks. A job then sorts the writes and stores them. A summary holds row sets, and so has
-//! no limit on its size. It is stored as a [`Label`] and, if it is large, further fragments, which
-//! a state transfer copies as it does rows.
+//! no limit on its size. It is stored as a [`Label`] and, if it is large, further fragments.
 //!
 //! The summary describes the catalog's modules, but does not hold their code. Each build is a row
 //! under its digest, which is written once and deleted when no roll-back can restore it.
@@ -22,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Config, Digest, HashKey, LogTime, Settings, StateHash,
+    Blob, Change, Config, Digest, HashKey, LogTime, Settings, StateHash, Zone,
     catalog::{BuildChange, Catalog},
     codec, first_variant, limits,
     log::Stamp,
@@ -36,6 +35,7 @@ use crate::{
     changes::{PendingEntries, Recording},
     exchange::{Holding, SentLog},
     moves::Moving,
+    repair::transfer::Mark,
     schedule::{ArgumentChanges, Scheduler, Sums, Task},
     state::{
         CheckpointNumber, RecordShares, RecordTotals, Records, SlotSums, WriteBuffer, checksum,
@@ -65,15 +65,14 @@ pub struct Summary {
     pub moving: Moving,
 }
 
-/// What is stored in the summary's place, and offered to a sibling.
+/// What is stored in the summary's place.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Label {
     pub watermark: Watermark,
     /// What the stored rows, idempotency records and builds must add up to.
     pub stored_hash: StateHash,
-    /// Records are not spread evenly as rows are, so a state transfer must be told where to
-    /// divide them.
+    /// Unused. The stores of format 18 have it.
     pub record_quartiles: [LogTime; 3],
     /// Of the whole encoded summary.
     fingerprint: u64,
@@ -86,6 +85,8 @@ pub struct Restored {
     pub summary: Summary,
     pub records: Records,
     pub slot_sums: SlotSums,
+    /// The zone of the donor, if the store is still [unproven](Mark::Unproven).
+    pub fetched_from: Option<Zone>,
 }
 
 /// What changed since the last checkpoint.
@@ -101,11 +102,9 @@ pub struct Checkpoint {
     entries: PendingEntries,
     /// What all the slots' sums add up to.
     rows_hash: StateHash,
-    record_quartiles: [LogTime; 3],
 }
 
-/// The store and a state transfer treat a fragment of a summary as a row. A transfer can take a
-/// round trip for each row, so a fragment is as large as a row may be.
+/// The store treats a fragment of a summary as a row, so a fragment is as large as a row may be.
 const FRAGMENT_BYTES: usize = limits::VALUE_BYTES;
 
 const BYTES_BETWEEN_RESTS: usize = 128 << 10;
@@ -243,7 +242,6 @@ impl Checkpoint {
             slot_sums: slot_sums.take_changes(),
             entries: PendingEntries::default(),
             rows_hash: slot_sums.total(),
-            record_quartiles: records.quartiles(),
         }
     }
 
@@ -252,14 +250,12 @@ impl Checkpoint {
         self.arguments.added()
     }
 
-    /// Makes it durable, and gives its watermark, its encoded label and the stored receipts' totals. `on_key` is given each
-    /// key that it writes or deletes, in order.
+    /// Makes it durable, and gives its watermark and the stored receipts' totals.
     pub fn store(
         self,
         store: &dyn StateStore,
         hash_key: &HashKey,
-        mut on_key: impl FnMut(&[u8]),
-    ) -> Result<(Watermark, Bytes, ReceiptTotals), Fault> {
+    ) -> Result<(Watermark, ReceiptTotals), Fault> {
         let Checkpoint {
             mut summary,
             receipts,
@@ -270,7 +266,6 @@ impl Checkpoint {
             slot_sums,
             entries,
             rows_hash,
-            record_quartiles,
             ..
         } = self;
         summary.check_slot_sums(rows_hash)?;
@@ -286,7 +281,7 @@ impl Checkpoint {
         let mut label = Label {
             watermark: summary.watermark(),
             stored_hash: summary.stored_hash(),
-            record_quartiles,
+            record_quartiles: Default::default(),
             fingerprint: 0,
             first_fragment: Bytes::new(),
         };
@@ -310,7 +305,6 @@ impl Checkpoint {
         }
         let mut unrested_bytes = 0;
         let mut writes = writes.inspect(|(key, value)| {
-            on_key(key);
             unrested_bytes += key.len() + value.map_or(0, <[u8]>::len);
             if unrested_bytes >= BYTES_BETWEEN_RESTS {
                 unrested_bytes = 0;
@@ -323,7 +317,7 @@ impl Checkpoint {
             Ok(plan_clearing(&rows, others.chain([(layout::FRAGMENTS, Some(rest))])))
         };
         store.commit_or_clear(&mut writes, &plan)?;
-        Ok((summary.watermark(), label.clone(), summary.records.receipts))
+        Ok((summary.watermark(), summary.records.receipts))
     }
 }
 
@@ -343,7 +337,7 @@ fn plan_clearing<'a>(rows: &[Write<'a>], others: impl Iterator<Item = Write<'a>>
     }
 }
 
-/// The watermark of the stored checkpoint. `None` if a state transfer left that unfinished.
+/// The watermark of the stored checkpoint. `None` if the store is a mixture.
 pub fn stored_watermark(store: &dyn View) -> Result<Option<Watermark>, Fault> {
     match store.get(layout::SUMMARY)? {
         Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => Ok(None),
@@ -352,9 +346,10 @@ pub fn stored_watermark(store: &dyn View) -> Result<Option<Watermark>, Fault> {
     }
 }
 
-/// The stored checkpoint's summary. `None` if a state transfer left it unfinished.
+/// The stored checkpoint's summary. `None` if the store is a mixture, or a copy that does not add up.
 pub fn stored_summary(store: &dyn View) -> Result<Option<Summary>, Fault> {
     let summary = match store.get(layout::SUMMARY)? {
+        _ if Mark::read(store) == Ok(Some(Mark::Refuted)) => return Ok(None),
         Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => return Ok(None),
         Some(bytes) => Summary::decode(&Label::decode(&bytes)?.read_summary(store)?)?,
         None => {
@@ -377,7 +372,9 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<Restored>
     let records = Records::restore(store, settings, summary.records.clone(), summary.time)?;
     let slot_sums = SlotSums::read(store)?;
     summary.check_slot_sums(slot_sums.total())?;
-    Ok(Some(Restored { summary, records, slot_sums }))
+    let fetched_from =
+        if let Some(Mark::Unproven(it)) = Mark::read(store)? { Some(it) } else { None };
+    Ok(Some(Restored { summary, records, slot_sums, fetched_from }))
 }
 
 #[cfg(test)]
@@ -395,7 +392,7 @@ pub mod tests {
     };
 
     use super::*;
-    use crate::repair::scrub;
+    use crate::repair::scrub_stored;
 
     #[derive(Default)]
     pub struct Disk(RwLock<BTreeMap<Blob, Blob>>, MemoryChangeLog);
@@ -462,7 +459,7 @@ pub mod tests {
 
     #[test]
     fn the_store_holds_just_the_builds_that_can_be_restored_and_damage_to_one_is_noticed() {
-        let (disk, mut catalog, mut label) = (Disk::default(), Catalog::default(), Bytes::new());
+        let (disk, mut catalog) = (Disk::default(), Catalog::default());
         let digest = |version: u32| Digest::of(&[version.to_string().as_bytes()]);
         for version in 1..=6 {
             let op = Op::Deploy { name: "m".into(), version, code: version.to_string().into() };
@@ -476,17 +473,17 @@ pub mod tests {
             let records = &mut Records::new(&Settings::default(), Default::default());
             let rest = Checkpoint::first(summary, records, &mut SlotSums::default());
             let checkpoint = Checkpoint { builds, ..rest };
-            label = checkpoint.store(&disk, &Default::default(), |_| {}).unwrap().1;
+            checkpoint.store(&disk, &Default::default()).unwrap();
             catalog.checkpointed();
         }
         let stored = (1..=6).filter(|&version| read_build(&disk, digest(version)).is_ok());
         assert_eq!(stored.collect::<Vec<_>>(), [3, 4, 5, 6]);
-        assert_eq!(scrub(&label, &disk, &Default::default()), Ok(()));
+        assert_eq!(scrub_stored(&disk, &Default::default()), Ok(()));
 
         for damage in [Some(&b"rot"[..]), None] {
             disk.commit(&mut [(&layout::build_key(digest(3))[..], damage)].into_iter()).unwrap();
             assert!(matches!(read_build(&disk, digest(3)), Err(Fault::Corrupt(_))));
-            assert!(matches!(scrub(&label, &disk, &Default::default()), Err(Fault::Corrupt(_))));
+            assert!(matches!(scrub_stored(&disk, &Default::default()), Err(Fault::Corrupt(_))));
         }
     }
 }

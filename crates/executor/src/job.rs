@@ -9,10 +9,10 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Digest, HashKey, NodeId, Position, Settings, StateHash, catalog,
+    Blob, Digest, HashKey, NodeId, Position, Settings, catalog,
     change_log::{Block, Holdings},
     message::{Message, Rows, SeedPart, Watermark},
-    store::{Fault, Margin, StateStore, View, writes_of},
+    store::{Fault, Margin, StateStore, View},
     txn::Op,
 };
 
@@ -24,8 +24,8 @@ use crate::{
     moves,
     query::{QueryId, SnapshotPage, SnapshotPart},
     repair::{
-        self, Attempt, DigestScan, Donation, KeyRun, Place, Progress, Retrieval, Selection,
-        Shelving, Survey,
+        self, Attempt, Lending, Place, Progress, Retrieval, Shelving, Survey,
+        transfer::{self, Closing, PiecesRead, PiecesStored, Proving, Storing, Verdict},
     },
     running,
     schedule::{LoadTicket, StoredArguments, TaskId},
@@ -90,45 +90,29 @@ pub(crate) enum Work {
     ScanReceipts(Blob),
     Checkpoint {
         checkpoint: Box<Checkpoint>,
-        offer: bool,
-        lists_keys: bool,
+        /// Whether a snapshot of the store is wanted, once that holds the checkpoint.
+        is_viewed: bool,
     },
     /// The store's room, between two checkpoints or during a slow one.
     Measure {
         may_clear: bool,
     },
-    /// For a state transfer: commit some rows, and then compute the digests of the next range, if
-    /// any.
-    Patch {
-        stream: usize,
-        writes: Vec<Change>,
-        /// Whether to find the weight of the rows that are overwritten.
-        weighs: bool,
-        digest_scan: Option<DigestScan>,
-    },
-    /// For a state transfer too: delete all but the mark that it is in progress.
-    Empty,
-    /// Before an offer.
+    /// Before an offer to a sibling that must delete its own store.
     CheckStore,
-    OpenStored,
-    Donate(Donation),
+    ReadPieces(transfer::Reading),
+    StorePieces(Storing),
+    CloseCopy(Closing),
+    Prove(Proving),
     /// Reads what is left of a damaged store.
     Survey,
     Mend(Box<Attempt>),
-    /// For a sibling that mends its store: rows from this view, or else from the store as it is.
-    Lend {
-        to: NodeId,
-        view: Option<Arc<dyn View>>,
-        request: u64,
-        range: Range<Blob>,
-        chunk_bytes: usize,
-    },
+    Lend(Lending),
     Shelve(Shelving),
     Retrieve(Box<Retrieval>),
-    /// A stored summary, and a snapshot of the store that holds it.
-    Scrub(Bytes, Arc<dyn View>),
+    /// Checks the store's files, and the rows of this snapshot.
+    Scrub(Arc<dyn View>),
     /// The same, for an operator.
-    Inspect(Bytes, Arc<dyn View>),
+    Inspect(Arc<dyn View>),
     /// A scrub of the store itself, while no other job runs.
     Recheck,
     WriteChanges(Box<Writing>),
@@ -164,24 +148,15 @@ pub(crate) enum Product {
         checkpoint_number: CheckpointNumber,
         watermark: Watermark,
         receipts: ReceiptTotals,
-        offer: Option<(Bytes, Arc<dyn View>)>,
-        keys: Option<Arc<KeyRun>>,
+        view: Option<Arc<dyn View>>,
         measurement: Measurement,
     },
     Measured(Measurement),
-    Patched {
-        stream: usize,
-        replaced: StateHash,
-        digest_scan: Option<DigestScan>,
-    },
     StoreChecked,
-    /// The stored checkpoint's label, or nothing if there is none, and a snapshot.
-    StoredOpened(Bytes, Arc<dyn View>),
-    Donated {
-        to: NodeId,
-        rows: Rows,
-        are_later: bool,
-    },
+    PiecesRead(PiecesRead),
+    PiecesStored(PiecesStored),
+    CopyClosed(Option<Verdict>),
+    Proved(Verdict),
     Surveyed(Result<Arc<Survey>, Fault>),
     Attempted(Progress),
     Lent(NodeId, Rows),
@@ -242,6 +217,8 @@ impl Job {
 
     pub fn run(self, store: &Arc<dyn StateStore>) -> Result<Done, Fault> {
         let hash_key = &self.1;
+        let scrub =
+            |view: &dyn View| store.check().and_then(|()| repair::scrub_stored(view, hash_key));
         Ok(Done(match self.0 {
             Work::Restore(settings) => {
                 let (mut restored, log) =
@@ -290,20 +267,14 @@ impl Job {
             Work::ScanReceipts(from) => {
                 Product::ReceiptsScanned(receipts::scan_ids(&*store.clone().snapshot(), &from)?)
             }
-            Work::Checkpoint { checkpoint, offer, lists_keys } => {
+            Work::Checkpoint { checkpoint, is_viewed } => {
                 let checkpoint_number = checkpoint.checkpoint_number;
-                let mut keys = lists_keys.then(KeyRun::default);
-                let on_key = |key: &[u8]| keys.iter_mut().for_each(|keys| keys.push(key));
-                let (watermark, summary, receipts) =
-                    checkpoint.store(&**store, hash_key, on_key)?;
-                let keys = keys.map(KeyRun::seal);
-                let offer = offer.then(|| (summary, store.clone().snapshot()));
+                let (watermark, receipts) = checkpoint.store(&**store, hash_key)?;
                 Product::Checkpointed {
                     checkpoint_number,
                     watermark,
                     receipts,
-                    offer,
-                    keys,
+                    view: is_viewed.then(|| store.clone().snapshot()),
                     measurement: Measurement::of(&**store)?,
                 }
             }
@@ -311,49 +282,18 @@ impl Job {
                 let wants_clearing = store.tend_clearing(may_clear);
                 Product::Measured(Measurement { wants_clearing, ..Measurement::of(&**store)? })
             }
-            Work::Patch { stream, writes, weighs, digest_scan } => {
-                let weighed = if weighs { &writes[..] } else { &[] };
-                let replaced = repair::weight_replaced(weighed, &**store, hash_key)?;
-                if !writes.is_empty() {
-                    store.commit(&mut writes_of(&writes))?;
-                }
-                let digest_scan = digest_scan
-                    .map(|digest_scan| digest_scan.run(&*store.clone().snapshot(), hash_key))
-                    .transpose()?;
-                Product::Patched { stream, replaced, digest_scan }
-            }
-            Work::Empty => {
-                store.reset(layout::SUMMARY, checkpoint::TRANSFER_IN_PROGRESS)?;
-                Product::Patched { stream: 0, replaced: StateHash::default(), digest_scan: None }
-            }
-            Work::Donate(donation) => {
-                let (to, are_later) = (donation.to, donation.view.is_none());
-                Product::Donated { to, rows: donation.run(store, hash_key)?, are_later }
-            }
             Work::CheckStore => store.check().map(|()| Product::StoreChecked)?,
-            Work::OpenStored => {
-                let view = store.clone().snapshot();
-                let label = view.get(layout::SUMMARY)?.unwrap_or_default();
-                Product::StoredOpened(Bytes::copy_from_slice(&label), view)
-            }
+            Work::ReadPieces(reading) => Product::PiecesRead(reading.run(store)?),
+            Work::StorePieces(storing) => Product::PiecesStored(storing.run(store)?),
+            Work::CloseCopy(closing) => Product::CopyClosed(closing.run(store, hash_key)?),
+            Work::Prove(proving) => Product::Proved(proving.run(store, hash_key)?),
             Work::Survey => Product::Surveyed(Survey::of(&**store, hash_key).map(Arc::new)),
             Work::Mend(attempt) => Product::Attempted(attempt.run(&**store, hash_key)?),
-            Work::Lend { to, view, request, range, chunk_bytes } => {
-                let (rows, kept, is_outdated, has_many_changes) = Default::default();
-                let (until, selection) = (range.end.clone(), Selection::AllBut(Vec::new()));
-                let reply = Rows { request, until, rows, kept, is_outdated, has_many_changes };
-                let donation = Donation { to, view, range, selection, chunk_bytes, reply };
-                Product::Lent(to, donation.run(store, hash_key)?)
-            }
+            Work::Lend(lending) => Product::Lent(lending.to, lending.run(store)?),
             Work::Shelve(shelving) => Product::Shelved(shelving.run(&**store)),
             Work::Retrieve(retrieval) => Product::Retrieved(retrieval.run()),
-            Work::Scrub(summary, view) => {
-                repair::scrub(&summary, &*view, hash_key).map(|()| Product::Scrubbed)?
-            }
-            Work::Inspect(summary, view) => {
-                store.check()?;
-                repair::scrub(&summary, &*view, hash_key).map(|()| Product::Inspected)?
-            }
+            Work::Scrub(view) => scrub(&*view).map(|()| Product::Scrubbed)?,
+            Work::Inspect(view) => scrub(&*view).map(|()| Product::Inspected)?,
             Work::Recheck => {
                 repair::scrub_stored(&**store, hash_key).map(|()| Product::Rechecked)?
             }

@@ -81,6 +81,8 @@ pub struct Status {
     pub time: lockstep_model::LogTime,
     /// Whether it could restart from that checkpoint by replay, with no sibling's help.
     pub restartable: bool,
+    /// Whether it has fetched its state, and has yet to find that the rows add up to their hash.
+    pub is_unproven: bool,
     pub open_snapshots: u64,
     /// How many more bytes of rows fit on its disk. `None` until it runs on its store.
     pub disk_room_bytes: Option<u64>,

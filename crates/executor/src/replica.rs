@@ -3,17 +3,16 @@
 //!
 //! ```text
 //! Restoring ---> Running ---(what it must replay is gone)---> Transferring ---> Restoring
-//!     |                                                         |     ^
-//!     +---(the last transfer was unfinished)---> Stateless <----+     |
-//!                                                    +----------------+
+//!     |             | (its fetched state does not add up)           ^
+//!     |             v                                               |
+//!     +-------> Stateless ------------------------------------------+
 //! ```
 //!
 //! A running replica that comes under suspicion goes back to `Restoring`, by way of a scrub. After an alarm all do, without one. One whose store is
 //! damaged begins at `Mending`, and goes on to `Restoring` or `Transferring`.
 //!
-//! A state transfer rewrites the store that loads and checkpoints use, so a transfer starts only
-//! while no job is running. Until a donor has made an offer, a running replica keeps its state: its
-//! checkpoint may be one that the partition still depends on.
+//! A state transfer replaces the store that loads and checkpoints use, so a transfer starts only
+//! while no job is running. Until a donor has made an offer, a running replica goes on.
 
 use std::{ops::Range, time::Duration};
 
@@ -32,7 +31,10 @@ use crate::{
     moves::SeedSearch,
     query::{Asker, Query, QueryId, Unanswered},
     reads::{ReadId, Reads},
-    repair::{ANY_CHECKPOINT, DonorSearch, Mending, Offer, Siblings, StateTransfer},
+    repair::{
+        Lending, Mending, Siblings,
+        transfer::{DonorSearch, Outcome, Recipient, Verdict},
+    },
     running::Running,
     schedule::{Hashes, NoHash},
     state::RecordShares,
@@ -44,10 +46,7 @@ const MAX_REPLAY_WITHOUT_CHECKPOINT: Duration = Duration::from_secs(120);
 pub struct Replica {
     pub(crate) context: Context,
     phase: Phase,
-    /// Set while a donor is wanted.
-    donor_search: Option<DonorSearch>,
-    /// An offer that waits for the running jobs to end.
-    offer: Option<Offer>,
+    donor_search: DonorSearch,
     seed_search: SeedSearch,
     /// The damaged siblings for which a job reads rows.
     borrowers: Vec<NodeId>,
@@ -74,9 +73,10 @@ enum Phase {
         /// Unset if the replica only replays, for an alarm.
         scrubs: bool,
     },
-    /// An unfinished state transfer has left the store a mixture of two states.
+    /// The store is a mixture of two states, or a copy that does not add up.
     Stateless,
-    Transferring(Box<StateTransfer>),
+    /// A damaged store may yet be mended, for as long as it is there.
+    Transferring(Box<Recipient>, Option<Box<Mending>>),
 }
 
 impl Replica {
@@ -114,8 +114,7 @@ impl Replica {
         Replica {
             context,
             phase: Phase::Restoring,
-            donor_search: None,
-            offer: None,
+            donor_search: DonorSearch::default(),
             seed_search: SeedSearch::default(),
             borrowers: Vec::new(),
             reads: Reads::default(),
@@ -158,9 +157,9 @@ impl Replica {
         let context = &mut self.context;
         context.now = now;
         match (&mut self.phase, message) {
-            (_, Message::Sibling(Sibling::Offer { session, summary })) => {
-                self.offer = Some(Offer { donor: from, session, summary });
-            }
+            (_, Message::Sibling(Sibling::Offer { search, ticket, watermark, is_active })) => self
+                .donor_search
+                .hear_offer(from, (search, ticket), (watermark, is_active), context),
             (_, Message::Sibling(Sibling::RecordShare(bytes))) => {
                 context.record_shares.set(from.zone(), bytes);
             }
@@ -175,23 +174,14 @@ impl Replica {
                     }
                 }
             }
-            (
-                _,
-                Message::Sibling(Sibling::WantRows {
-                    ticket: ANY_CHECKPOINT,
-                    request,
-                    from: start,
-                    to,
-                    ..
-                }),
-            ) => self.lend(from, request, start..to),
+            (_, Message::Sibling(Sibling::WantRows { request, keys })) => {
+                self.lend(from, request, keys)
+            }
             (Phase::Mending(mending), Message::Sibling(Sibling::Rows(rows))) => {
                 mending.receive(from, rows, context)
             }
-            (Phase::Transferring(transfer), Message::Sibling(message))
-                if from == transfer.donor =>
-            {
-                transfer.receive(message, context);
+            (Phase::Transferring(transfer, _), Message::Sibling(message)) => {
+                transfer.receive(message, context)
             }
             (_, Message::Relay { ref body, .. }) if let Relayed::Seed(part, data) = &**body => {
                 self.seed_search.receive(*part, data.clone())
@@ -269,8 +259,23 @@ impl Replica {
                 context.start(Work::Restore(context.settings.clone().into()))
             }
             (_, Product::Restored(None, ..)) => self.phase = Phase::Stateless,
-            (Phase::Transferring(transfer), Product::Patched { stream, replaced, digest_scan }) => {
-                transfer.patched(stream, replaced, digest_scan, context);
+            (Phase::Transferring(transfer, mending), Product::PiecesStored(stored)) => {
+                transfer.stored(stored, context);
+                mending.take_if(|_| !transfer.has_old_store());
+            }
+            (Phase::Transferring(transfer, mending), Product::CopyClosed(verdict)) => {
+                let outcome = transfer.closed(verdict, context);
+                self.donor_search.lacks_room = outcome == Outcome::Crowded;
+                self.donor_search.doubted = (outcome == Outcome::Bad).then(|| transfer.donor());
+                self.phase = mending.take().map_or(Phase::Restoring, Phase::Mending);
+                if matches!(self.phase, Phase::Restoring) {
+                    context.start(Work::Restore(context.settings.clone().into()));
+                }
+            }
+            (Phase::Running(running), Product::Proved(verdict @ Verdict::Refuted(_))) => {
+                let donor = running.probation.as_ref().expect("it began the step").donor();
+                verdict.report_if_refuted(donor, context);
+                (self.donor_search.doubted, self.phase) = (Some(donor), Phase::Stateless);
             }
             (Phase::Mending(mending), Product::Surveyed(survey)) => {
                 mending.surveyed(survey, context)
@@ -310,20 +315,10 @@ impl Replica {
         let context = &mut self.context;
         match &mut self.phase {
             Phase::Running(running) => {
-                let winding_down = self.offer.is_some() || self.seed_search.is_whole();
+                let winding_down = self.donor_search.has_offer() || self.seed_search.is_whole();
                 running.poll(winding_down, &mut self.reads, context)?;
             }
-            Phase::Transferring(transfer) if transfer.is_finished() => {
-                context.counters.count(Event::TransferFinished);
-                context.start(Work::Restore(context.settings.clone().into()));
-                self.phase = Phase::Restoring;
-            }
-            Phase::Transferring(transfer) if transfer.is_hopeless(context) => {
-                context.counters.count(Event::TransferAbandoned);
-                context.wake_by(now);
-                self.phase = Phase::Stateless;
-            }
-            Phase::Transferring(transfer) => transfer.poll(context),
+            Phase::Transferring(transfer, _) => transfer.poll(context),
             Phase::Mending(mending) => mending.poll(context),
             Phase::Rechecking { since, has_begun, scrubs }
                 if !*has_begun && context.running_jobs == 0 =>
@@ -364,7 +359,7 @@ impl Replica {
     /// Whether nothing waits for the checkpoint under way, so that it may be stored slowly.
     pub fn checkpoint_has_time(&self) -> bool {
         matches!(&self.phase, Phase::Running(running) if running.checkpoint_has_time(&self.context))
-            && self.offer.is_none()
+            && !self.donor_search.has_offer()
     }
 
     /// Prepares to stop, with a last checkpoint that leaves little to replay. It executes
@@ -449,7 +444,7 @@ impl Replica {
             }
             Phase::Mending(mending) => status.notes.push(mending.note()),
             Phase::Stateless => status.notes.push("has no state: looking for a donor".into()),
-            Phase::Transferring(transfer) => status.notes.push(transfer.progress()),
+            Phase::Transferring(transfer, _) => status.notes.push(transfer.note()),
             Phase::Running(running) => {
                 let (impediment, state) = (running.impediment(now), running.scheduler.state());
                 status.serving = impediment.is_none() && !self.draining;
@@ -457,6 +452,8 @@ impl Replica {
                 status.checkpointed = running.watermark.through;
                 status.time = running.scheduler.time();
                 status.restartable = running.is_restartable();
+                status.is_unproven = running.probation.is_some();
+                status.notes.extend(running.probation.as_ref().map(|it| it.note()));
                 status.open_snapshots = running.open_snapshots() as u64;
                 status.disk_room_bytes = Some(running.disk_room_left());
                 status.received = Some(running.received());
@@ -525,16 +522,18 @@ impl Replica {
     }
 
     /// Gives a sibling that mends its store the rows that this replica can read, whatever state it is in.
-    fn lend(&mut self, to: NodeId, request: u64, range: Range<Blob>) {
+    fn lend(&mut self, to: NodeId, request: u64, keys: Range<Blob>) {
         let view = match &self.phase {
-            Phase::Mending(mending) => mending.readable_rows().map(Some),
+            Phase::Mending(mending) | Phase::Transferring(_, Some(mending)) => {
+                mending.readable_rows().map(Some)
+            }
             _ => Some(None),
         };
         if let Some(view) = view.filter(|_| !self.borrowers.contains(&to)) {
             self.borrowers.push(to);
-            let Settings { fetch_chunk_bytes: chunk_bytes, hash_key, .. } = self.context.settings;
+            let Settings { fetch_chunk_bytes: max_bytes, hash_key, .. } = self.context.settings;
             // It reads only a snapshot, so it is not among the running jobs for which a change of phase waits.
-            let work = Work::Lend { to, view, request, range, chunk_bytes };
+            let work = Work::Lend(Lending { to, view, request, keys, max_bytes });
             self.context.effects.jobs.push(Job(work, hash_key));
         }
     }
@@ -547,10 +546,10 @@ impl Replica {
             Phase::Running(running) => running.is_stranded(),
             Phase::Stateless => true,
             Phase::Mending(mending) => mending.wants_donor(context),
-            Phase::Restoring | Phase::Transferring(_) | Phase::Rechecking { .. } => false,
+            Phase::Restoring | Phase::Transferring(..) | Phase::Rechecking { .. } => false,
         };
         if !needed {
-            (self.donor_search, self.offer) = (None, None);
+            self.donor_search.end();
             self.seed_search = SeedSearch::default();
             return Ok(());
         }
@@ -564,18 +563,20 @@ impl Replica {
             self.phase = Phase::Restoring;
             return Ok(());
         }
-        let donor_search = self.donor_search.get_or_insert_with(|| DonorSearch::new(context));
-        if matches!(&self.phase, Phase::Mending(it) if !it.can_be_overwritten())
-            && let Some(offer) = self.offer.take().filter(|it| donor_search.has_asked_for(it))
+        let is_set_aside = matches!(&self.phase, Phase::Mending(it) if !it.can_be_overwritten());
+        self.donor_search.poll(is_set_aside, context);
+        if self.donor_search.has_offer()
+            && (is_set_aside || context.running_jobs == 0)
+            && let Some(offer) = self.donor_search.end()
         {
-            return Err(Fault::Superseded(format!("{} offers a sound copy", offer.donor)));
-        }
-        if let Some(offer) = self.offer.take_if(|_| context.running_jobs == 0)
-            && let Some(transfer) = donor_search.accept(offer, context)
-        {
-            (self.phase, self.donor_search) = (Phase::Transferring(Box::new(transfer)), None);
-        } else {
-            donor_search.poll(context);
+            if is_set_aside {
+                return Err(Fault::Superseded(format!("{} offers a sound copy", offer.donor)));
+            }
+            let mending = match std::mem::replace(&mut self.phase, Phase::Stateless) {
+                Phase::Mending(mending) => Some(mending),
+                _ => None,
+            };
+            self.phase = Phase::Transferring(Box::new(Recipient::begin(offer, context)), mending);
         }
         Ok(())
     }
@@ -585,8 +586,8 @@ impl Replica {
         let context = &mut self.context;
         let (watermark, durable) = match &self.phase {
             Phase::Running(running) if !running.is_checked() => return,
-            Phase::Running(running) => (&running.watermark, !running.is_clearing()),
-            Phase::Transferring(transfer) => (transfer.watermark(), false),
+            Phase::Running(running) => (&running.watermark, running.is_durable()),
+            Phase::Transferring(transfer, _) => (transfer.watermark(), false),
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } | Phase::Mending(_) => {
                 return;
             }
@@ -620,7 +621,7 @@ impl Replica {
                 running.trim_archive(context);
                 (running.progress(), running.archived_after(context))
             }
-            Phase::Transferring(transfer) => (transfer.watermark().clone(), None),
+            Phase::Transferring(transfer, _) => (transfer.watermark().clone(), None),
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } | Phase::Mending(_) => {
                 Default::default()
             }

@@ -1,7 +1,7 @@
 //! A *settled* store: what a program leaves to that of the next format.
 //!
 //! Its checkpoint is of the pause before an upgrade, and its summary has no tasks, loans or sent log. So those may
-//! change with every format. Any other store is marked as a mixture: its rows stay, and it fetches those that differ.
+//! change with every format. Any other store is marked as a mixture: its replica fetches a sibling's.
 
 use lockstep_model::{
     Genesis, codec,

@@ -61,9 +61,8 @@ pub struct Memory {
     pub load_bytes: usize,
     /// The values that recent writes have replaced, which a replica keeps for reads of earlier epochs.
     pub undo_bytes: usize,
-    /// The keys that a donor has written since the checkpoint that a sibling is fetching. As many
-    /// again may be on their way to that sibling.
-    pub changed_key_bytes: usize,
+    /// The pieces of a state transfer that are on their way. A donor keeps as many for each sibling.
+    pub transfer_bytes: usize,
     /// The slices and row sets that a replica keeps for a sibling that is behind, until they move to
     /// disk. As many again may be on their way there.
     pub archive_bytes: usize,
@@ -115,7 +114,7 @@ impl Memory {
             inbox_bytes: part,
             load_bytes: part,
             undo_bytes: part / 2,
-            changed_key_bytes: part,
+            transfer_bytes: part,
             archive_bytes: part,
             archive_disk_bytes: 256 * part,
             module_bytes: 2 * part,

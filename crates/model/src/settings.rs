@@ -40,7 +40,7 @@ pub struct Settings {
     /// or a quarter of the disk's room.
     pub change_log_retention: Duration,
     pub change_log_bytes: u64,
-    /// Rows sent in one message of a state transfer.
+    /// The size of a piece of a state transfer, and of the rows that one message gives a damaged store.
     pub fetch_chunk_bytes: usize,
     /// Records that expire together are stored in fragments of this size. A row set of over four times
     /// as much is not sent whole.
@@ -73,7 +73,7 @@ impl Default for Settings {
             replay_epochs: 4000,
             change_log_retention: Duration::from_secs(24 * 3600),
             change_log_bytes: 32 << 30,
-            fetch_chunk_bytes: 4 << 20,
+            fetch_chunk_bytes: 512 << 10,
             fragment_bytes: 4 << 20,
             pack_bytes: 512,
             memory: Memory::of(Memory::REPLICA_DEFAULT_BYTES),

@@ -146,6 +146,17 @@ pub trait StateStore: View {
         self.commit(&mut writes.iter().map(|(key, value)| (&key[..], *value)))
     }
 
+    /// Begins a copy of the store as it is now, and of every later commit.
+    fn send_copy(self: Arc<Self>) -> Box<dyn Outgoing> {
+        unimplemented!("this store takes no part in state transfers")
+    }
+
+    /// Takes a sibling's copy. `marks` are written with it, and no other commit may be made until the result is dropped.
+    fn receive_copy(self: Arc<Self>, marks: Vec<Change>) -> Box<dyn Incoming> {
+        _ = marks;
+        unimplemented!("this store takes no part in state transfers")
+    }
+
     /// How many more bytes of rows fit on the disk, beside what the store needs to go on working.
     fn room(&self) -> Result<u64, Fault>;
 
@@ -200,6 +211,46 @@ pub trait StateStore: View {
         _ = spare_bytes;
         Ok(Arc::new(Bytes::from(parts.concat())))
     }
+}
+
+/// A copy of a store on its way out, as *pieces* that only an [`Incoming`] can read. First comes the *base*, which is
+/// all that the store held when the copy began, and then each later commit. What has not been read yet keeps its room on the disk.
+pub trait Outgoing: Send {
+    /// The next piece, of about `max_bytes` at most. `None` if all has been read, until the store commits again.
+    fn read(&mut self, max_bytes: usize) -> Result<Option<Bytes>, Fault>;
+
+    /// Only reading waits for the disk.
+    fn unread_bytes(&self) -> u64;
+
+    /// Whether the commits of which nothing has been read are larger than a new base would be.
+    fn is_outrun(&self) -> bool;
+
+    /// Leaves out all future commits.
+    fn stop_following(&mut self);
+
+    /// Also leaves out those of which nothing has been read.
+    fn skip_commits(&mut self);
+}
+
+/// Makes a store a copy of another. The store stays as it is until the whole base is durable, and then changes
+/// atomically, by whole commits. Dropping this deletes what has not been installed.
+pub trait Incoming: Send {
+    /// Takes the pieces in order. Once a copy has been read to its end, another may follow.
+    fn write(&mut self, piece: &[u8]) -> Result<Taken, Fault>;
+}
+
+/// What has become of a piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Taken {
+    Kept,
+    /// It has completed the base or some commits, which the store now holds.
+    Installed,
+    /// It begins a base, and has been kept. It shows that the base does not fit beside what the store holds.
+    Crowded,
+    /// The disk is full. The same piece can be given again.
+    NoRoom,
+    /// It, or one shortly before it, fails its checksum. No further piece may be given.
+    Damaged,
 }
 
 /// Deletions that may be stored ahead of the rest of their commit, to make room for it.

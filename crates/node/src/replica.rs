@@ -261,7 +261,8 @@ fn run_core(
         core.turn_took(reactor.now() - now);
         vitals.tick(now, reactor, || core.status(now).counters);
         doubted.review(now, || {
-            let Status { serving, complete, checkpointed, .. } = core.status(now);
+            let Status { serving, is_unproven, complete, checkpointed, .. } = core.status(now);
+            let serving = serving && !is_unproven;
             Progress { serving, reached: complete.next().0, durable: checkpointed.0 }
         });
         let is_over = drain.is_over(now, core.is_drained(), &mut deadline);

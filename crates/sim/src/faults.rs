@@ -94,6 +94,11 @@ impl World {
         self.machine(node).state_disk.state().capacity = capacity;
     }
 
+    /// From now on a replica's disk has no room for a sibling's copy beside its own store.
+    pub fn crowd_disk(&mut self, node: NodeId) {
+        self.machine(node).state_disk.state().has_room_for_one_store = true;
+    }
+
     /// Lets dead rows take all the room of a replica's store, or ends the compaction that frees it.
     pub fn await_compaction(&mut self, node: NodeId, awaits: bool) {
         self.machine(node).state_disk.state().awaits_compaction = awaits;

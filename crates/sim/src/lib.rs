@@ -40,6 +40,7 @@ mod service;
 mod settle;
 mod slowness;
 mod stages;
+mod state_copy;
 mod state_disk;
 mod streams;
 mod sweep;

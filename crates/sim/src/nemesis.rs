@@ -1,11 +1,12 @@
 //! Draws faults from the seed, with a taste for leaders and for the worst moment.
 
+use bytes::Bytes;
 use enum_map::Enum;
 use lockstep_model::{LaneId, NodeId, PartitionId, Zone, store::LogId};
 use tracing::info;
 
 use crate::{
-    MS, Micros, SECOND, Scenario,
+    MS, Micros, SECOND, Scenario, Seen,
     connections::CONNECTIONS,
     machine::{Backup, Damage, Rot},
     state_disk::{Defect, StateDisk},
@@ -164,11 +165,36 @@ impl World {
     }
 
     /// Most state transfers are short too. In a fifth of the seeds, donors crash soon after their offers.
-    pub(crate) fn notice_offer(&mut self, donor: NodeId) {
+    /// In another, the recipient's disk has no room for two stores, or none at all for a while.
+    pub(crate) fn notice_offer(&mut self, donor: NodeId, recipient: NodeId) {
         let Scenario { seed, incidents, link_us, disk_us, .. } = self.scenario;
         if seed % 5 == 3 && incidents[Incident::Crash] > 0 && self.dice.percent(25) {
             let delay_us = self.dice.spread(10, 4 * (link_us + disk_us));
             self.after(delay_us, Event::Strike(Incident::Crash, donor));
+        }
+        if seed % 5 == 2 && self.scenario.storm_us > 0 {
+            let disk = self.machine(recipient).state_disk.clone();
+            disk.state().has_room_for_one_store |= self.dice.percent(50);
+            let first = self.dice.spread(1, 100) - 1;
+            disk.state().refused_pieces = first..first + self.dice.pick(&[0, 0, 1, 10]);
+        }
+    }
+
+    /// Donors also crash in the middle of a copy, and pieces change on their way.
+    pub(crate) fn notice_piece(&mut self, donor: NodeId, number: u64, piece: &mut Bytes) {
+        let Scenario { seed, incidents, .. } = self.scenario;
+        // A copy in thousands of pieces must have its chance too.
+        if self.healed || !number.is_power_of_two() || !self.dice.percent(10) {
+            return;
+        }
+        if seed % 5 == 3 && incidents[Incident::Crash] > 0 {
+            self.tally.saw(Seen::DonorDied);
+            self.after(0, Event::Strike(Incident::Crash, donor));
+        } else if seed % 5 == 1 && self.scenario.storm_us > 0 {
+            self.tally.saw(Seen::PieceDamaged);
+            let mut bytes = piece.to_vec();
+            bytes[self.dice.between(0, piece.len() as u64 - 1) as usize] ^= 4;
+            *piece = bytes.into();
         }
     }
 
@@ -441,7 +467,7 @@ impl World {
     }
 
     /// Any stored row may change, vanish or go back to an older version, and no answer may be wrong for that.
-    fn flip(&mut self, node: NodeId, span_us: Micros) -> bool {
+    pub fn flip(&mut self, node: NodeId, span_us: Micros) -> bool {
         let disk = self.machine(node).state_disk.clone();
         let damage = [StateDisk::flip, StateDisk::lose, StateDisk::revert];
         let has_flipped = self.machine(node).rot.is_none()

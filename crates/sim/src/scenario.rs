@@ -367,7 +367,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
             record_bytes,
             checkpoint_bytes,
             sent_log_bytes: 4 * checkpoint_bytes,
-            changed_key_bytes: 4 * checkpoint_bytes,
+            transfer_bytes: 4 * checkpoint_bytes,
             archive_bytes: 16 * checkpoint_bytes,
             archive_disk_bytes: 1024 * checkpoint_bytes,
             log_bytes,

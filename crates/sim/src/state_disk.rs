@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, Weak},
 };
 
 use bytes::Bytes;
@@ -11,12 +11,15 @@ use lockstep_executor::{checksum, pack};
 use lockstep_model::{
     Blob, Change, Epoch,
     change_log::{ChangeLog, MemoryChangeLog},
+    codec,
     message::fingerprint,
-    store::{Direction, Fault, Margin, Scratch, StateStore, View, Visit, Write},
+    store::{
+        Direction, Fault, Incoming, Margin, Outgoing, Scratch, StateStore, View, Visit, Write,
+    },
     tag_of,
 };
 
-use crate::{cost::Meter, dice::Dice, witness::Witnessed};
+use crate::{cost::Meter, dice::Dice, state_copy, witness::Witnessed};
 
 /// Shared between the disk, its snapshots and its backups until one of them changes.
 pub type Rows = Arc<BTreeMap<Blob, Blob>>;
@@ -51,6 +54,12 @@ pub struct State {
     quick_reads: u64,
     /// Whether scratch files read back as zeros.
     pub loses_scratch: bool,
+    /// The copies that are being sent.
+    pub copies: Vec<Weak<state_copy::Later>>,
+    /// Whether a sibling's copy fits only in the place of this store.
+    pub has_room_for_one_store: bool,
+    /// The numbers of the writes of pieces, from the next on, for which it has no room.
+    pub refused_pieces: Range<u64>,
     /// If anything has happened that may leave a gap in the change log: the last epoch that the gap can hold.
     pub may_lack_changes_through: Option<Epoch>,
 }
@@ -64,6 +73,16 @@ pub enum Defect {
 }
 
 impl State {
+    pub fn stored_bytes(&self) -> u64 {
+        self.rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
+    pub fn refuses_piece(&mut self) -> bool {
+        let Range { start, end } = self.refused_pieces;
+        self.refused_pieces = start.saturating_sub(1)..end.saturating_sub(1);
+        start == 0 && end > 0
+    }
+
     fn set(&mut self, key: Blob, value: Option<Blob>) -> Option<Blob> {
         let rows = Arc::make_mut(&mut self.rows);
         match value {
@@ -157,11 +176,16 @@ impl StateDisk {
         true
     }
 
+    /// Whether it holds a sibling's copy that has not been found to add up.
+    pub fn is_unproven(&self) -> bool {
+        self.state().rows.contains_key(&[0x87][..])
+    }
+
     fn count(&self, key: &[u8], value: Option<&[u8]>) {
         self.moved_bytes.add((key.len() + value.map_or(0, <[u8]>::len)) as u64);
     }
 
-    fn readable(&self) -> Result<Rows, Fault> {
+    pub fn readable(&self) -> Result<Rows, Fault> {
         let state = self.state();
         match state.defect {
             Some(Defect::Corrupt) => Err(Fault::Corrupt("a simulated bad checksum".into())),
@@ -208,6 +232,12 @@ impl StateStore for StateDisk {
         let mut state = self.state();
         let failure = state.defect.take_if(|defect| *defect != Defect::Corrupt);
         if failure != Some(Defect::CommitFails { applied: false }) {
+            state.copies.retain(|it| it.strong_count() > 0);
+            for later in state.copies.iter().filter_map(Weak::upgrade) {
+                let owned = |&(key, value): &Write| (Blob::from(key), value.map(Blob::from));
+                let encoded = codec::encode(&Vec::from_iter(writes.iter().map(owned)));
+                later.lock().expect("one thread").push_back(encoded);
+            }
             for (key, value) in writes {
                 self.count(key, value);
                 let old = state.set(key.into(), value.map(Blob::from));
@@ -220,10 +250,19 @@ impl StateStore for StateDisk {
         failure.map_or(Ok(()), |_| Err(Fault::Disk("a simulated failed write".into())))
     }
 
+    fn send_copy(self: Arc<Self>) -> Box<dyn Outgoing> {
+        Box::new(state_copy::Sender::begin(self))
+    }
+
+    fn receive_copy(self: Arc<Self>, marks: Vec<Change>) -> Box<dyn Incoming> {
+        Box::new(state_copy::Receiver::new(self, marks))
+    }
+
     fn room(&self) -> Result<u64, Fault> {
         let state = self.state();
-        let used = || state.rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
-        let room = state.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(used()));
+        let room = state
+            .capacity
+            .map_or(u64::MAX, |capacity| capacity.saturating_sub(state.stored_bytes()));
         Ok(if state.awaits_compaction { 0 } else { room })
     }
 

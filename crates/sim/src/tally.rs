@@ -27,6 +27,9 @@ pub enum Seen {
     LostTail,
     DiskFailed,
     CorruptionFound,
+    /// In the middle of a state transfer.
+    DonorDied,
+    PieceDamaged,
     RotRepaired,
     DamageRepaired,
     MachineReplaced,

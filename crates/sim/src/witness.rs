@@ -8,9 +8,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Digest, StateHash,
+    Blob, Change, Digest, StateHash,
     change_log::ChangeLog,
-    store::{Direction, Fault, Margin, Scratch, StateStore, View, Visit, Write, writes_of},
+    store::{
+        Direction, Fault, Incoming, Margin, Outgoing, Scratch, StateStore, View, Visit, Write,
+        writes_of,
+    },
 };
 
 /// Comes before any other key, to give the key of its witness.
@@ -25,6 +28,10 @@ fn witness_key(key: &[u8]) -> Vec<u8> {
 
 fn digest_of(key: &[u8], value: &[u8]) -> Digest {
     Digest::of(&[&(key.len() as u32).to_le_bytes(), key, value])
+}
+
+fn witness_of((key, value): Write) -> Change {
+    (witness_key(key).into(), value.map(|value| digest_of(key, value).0[..].into()))
 }
 
 fn witnessed(
@@ -86,10 +93,21 @@ impl StateStore for Witnessed<dyn StateStore> {
 
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
         let writes = Vec::from_iter(writes);
-        let witnesses = Vec::from_iter(writes.iter().map(|(key, value)| {
-            (witness_key(key).into(), value.map(|value| digest_of(key, value).0[..].into()))
-        }));
+        let witnesses = Vec::from_iter(writes.iter().copied().map(witness_of));
         self.0.commit(&mut writes.iter().copied().chain(writes_of(&witnesses)))
+    }
+
+    fn check(&self) -> Result<(), Fault> {
+        self.scan(&[], WITNESSES, &mut |_, _| true)
+    }
+
+    fn send_copy(self: Arc<Self>) -> Box<dyn Outgoing> {
+        self.0.clone().send_copy()
+    }
+
+    fn receive_copy(self: Arc<Self>, mut marks: Vec<Change>) -> Box<dyn Incoming> {
+        marks.extend(Vec::from_iter(writes_of(&marks).map(witness_of)));
+        self.0.clone().receive_copy(marks)
     }
 
     fn room(&self) -> Result<u64, Fault> {

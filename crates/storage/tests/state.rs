@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc, thread};
 use fastrand::Rng;
 use lockstep_model::{
     Blob, Memory,
-    store::{Direction, Fault, StateStore, View, writes_of},
+    store::{Direction, Fault, Incoming, Outgoing, StateStore, Taken, View, writes_of},
 };
 use lockstep_storage::TableStore;
 use proptest::prelude::*;
@@ -482,4 +482,94 @@ fn a_store_that_is_only_appended_to_keeps_few_files() {
     let mut pauses = (0..6000).map(|_| thread::sleep(std::time::Duration::from_millis(10)));
     assert!(pauses.any(|()| tables(dir.path()).len() < 50));
     assert_eq!(read(&store, &[], &[1], usize::MAX).unwrap().len(), 100);
+}
+
+/// A store with some commits, in a folder of its own.
+fn filled(rng: &mut Rng) -> (tempfile::TempDir, Arc<TableStore>, Rows) {
+    let (dir, mut rows) = (tempfile::tempdir().unwrap(), Rows::new());
+    let store = Arc::new(TableStore::open(dir.path()).unwrap());
+    (0..12).for_each(|_| commit_some(&store, &mut rows, rng));
+    (dir, store, rows)
+}
+
+fn pass_piece(from: &mut dyn Outgoing, to: &mut dyn Incoming, rng: &mut Rng) -> Option<Taken> {
+    Some(to.write(&from.read(rng.usize(1..3000)).unwrap()?).unwrap())
+}
+
+#[test]
+fn a_copy_passes_through_the_donors_states_while_that_commits_and_merges() {
+    for seed in 0..8 {
+        let rng = &mut Rng::with_seed(seed);
+        let ((_donor_dir, donor, mut rows), (dir, store, old)) = (filled(rng), filled(rng));
+        let mark = (Blob::from(&b"z mark"[..]), Some(Blob::from(&b"kept"[..])));
+        let (mut from, mut to) =
+            (donor.clone().send_copy(), store.clone().receive_copy(vec![mark]));
+        let (mut states, mut held) = (vec![old, rows.clone()], 0);
+        while let Some(taken) = pass_piece(&mut *from, &mut *to, rng) {
+            let now = read_all(&*store).unwrap();
+            if taken == Taken::Installed {
+                held += 1 + states[held + 1..].iter().position(|it| *it == now).unwrap();
+            }
+            assert_eq!(now, states[held]);
+            if states.len() < 30 && rng.u8(..4) == 0 {
+                let value = Blob::from(format!("{}", states.len()));
+                let writes = [(any_key(rng), Some(value.clone()))];
+                donor.commit(&mut writes_of(&writes)).unwrap();
+                rows.insert(writes[0].0.clone(), value);
+                states.push(rows.clone());
+            }
+        }
+        assert!(held + 1 == states.len() && held > 10 && from.unread_bytes() == 0);
+        drop((to, store));
+        let store = TableStore::open(dir.path()).unwrap();
+        assert_holds(&store, &rows, rng);
+        assert!(store.get(b"z mark").unwrap().is_some() && store.check().is_ok());
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_a_copy_leaves_the_old_store_or_only_spoils_parity() {
+    let rng = &mut Rng::with_seed(1);
+    let ((_donor_dir, donor, rows), mut refused) = (filled(rng), 0);
+    let mut from = donor.send_copy();
+    let pieces = Vec::from_iter(std::iter::from_fn(|| from.read(1000).unwrap()));
+    for _ in 0..40 {
+        let (dir, mut old) = (tempfile::tempdir().unwrap(), Rows::new());
+        let store = Arc::new(TableStore::open(dir.path()).unwrap());
+        commit_some(&store, &mut old, rng);
+        let (mut to, mut pieces) = (store.clone().receive_copy(Vec::new()), pieces.clone());
+        let spoilt = rng.choice(pieces.iter_mut()).unwrap();
+        let (mut bytes, at) = (spoilt.to_vec(), rng.usize(..spoilt.len()));
+        bytes[at] ^= 1 << rng.u8(..8);
+        *spoilt = bytes.into();
+        let is_refused = pieces.iter().any(|piece| to.write(piece).unwrap() == Taken::Damaged);
+        refused += usize::from(is_refused);
+        drop((to, store));
+        let store = TableStore::open(dir.path()).unwrap();
+        assert_holds(&store, if is_refused { &old } else { &rows }, rng);
+    }
+    assert!(refused > 10);
+}
+
+#[test]
+fn a_copy_replaces_a_damaged_store_and_leaves_none_of_its_files() {
+    let rng = &mut Rng::with_seed(2);
+    let ((_donor_dir, donor, rows), (dir, store, _)) = (filled(rng), filled(rng));
+    drop(store);
+    let tables = || {
+        let files = fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().path());
+        Vec::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "sst")))
+    };
+    let old = tables();
+    old.iter().for_each(|table| fs::write(table, "damaged").unwrap());
+    let memory = Memory::of(Memory::MIN_BUDGET_BYTES);
+    let store = Arc::new(TableStore::open_damaged(dir.path(), &memory).unwrap());
+    assert!(store.salvage(&|_, _| false).unwrap().has_found_damage());
+    let (mut from, mut to) = (donor.send_copy(), store.clone().receive_copy(Vec::new()));
+    while pass_piece(&mut *from, &mut *to, rng).is_some() {}
+    drop(to);
+    assert!(tables().iter().all(|table| !old.contains(table)));
+    let mut rows = rows;
+    (0..12).for_each(|_| commit_some(&store, &mut rows, rng));
+    assert_holds(&*store, &rows, rng);
 }

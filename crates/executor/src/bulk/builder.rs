@@ -233,11 +233,8 @@ impl StoreBuilder {
             catalog: catalog.without_code(),
             ..Summary::default()
         };
-        Checkpoint::first(summary, &mut self.records, &mut self.slot_sums).store(
-            &*store,
-            &self.hash_key,
-            |_| {},
-        )?;
+        Checkpoint::first(summary, &mut self.records, &mut self.slot_sums)
+            .store(&*store, &self.hash_key)?;
         Ok(Built { rows: self.count, rows_hash: hashes.rows, state_hash: hashes.state })
     }
 }

@@ -12,12 +12,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Config, Digest, Epoch, HashKey, LogTime, NodeId, PartitionId, Settings, StateHash, Time,
+    Config, Digest, Epoch, HashKey, LogTime, NodeId, PartitionId, Settings, StateHash, Time,
     catalog::Catalog,
     codec,
     log::Stamp,
     message::{Message, Relayed, SeedPart},
-    store::{Fault, StateStore, View, writes_of},
+    store::{Fault, StateStore, View},
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,6 @@ use crate::{
 
 /// After so many requests for one build in vain, it has probably been deleted, and a newer seed is asked for.
 const MAX_BUILD_REQUESTS: u32 = 30;
-const KEYS_PER_DELETION: usize = 100_000;
 
 #[derive(Serialize, Deserialize)]
 struct Head {
@@ -135,18 +134,7 @@ impl Seed {
         settings: &Settings,
         hash_key: &HashKey,
     ) -> Result<(), Fault> {
-        store.commit(&mut [(layout::SUMMARY, Some(TRANSFER_IN_PROGRESS))].into_iter())?;
-        let mut from = Blob::default();
-        loop {
-            let mut deletions = Vec::new();
-            store.scan(&from, layout::SUMMARY, &mut |key, _| {
-                deletions.push((Blob::from(key), None));
-                deletions.len() < KEYS_PER_DELETION
-            })?;
-            let Some((last, _)) = deletions.last() else { break };
-            from = last.clone();
-            store.commit(&mut writes_of(&deletions))?;
-        }
+        store.reset(layout::SUMMARY, TRANSFER_IN_PROGRESS)?;
         for (&digest, code) in &self.builds {
             store.commit(&mut [(&layout::build_key(digest)[..], Some(&code[..]))].into_iter())?;
         }
@@ -158,7 +146,7 @@ impl Seed {
             Summary { admitted, time, receipts_since, config, catalog, sums, ..Summary::default() };
         let records = &mut Records::new(settings, Default::default());
         Checkpoint::first(summary, records, &mut SlotSums::default())
-            .store(store, hash_key, |_| {})
+            .store(store, hash_key)
             .map(drop)
     }
 }

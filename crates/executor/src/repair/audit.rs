@@ -7,7 +7,7 @@
 //! no row sets.
 //!
 //! Invariant: the audit condemns a replica's state only if both siblings agree on a different hash
-//! for the same epoch.
+//! for the same epoch. A replica on [probation](super::transfer::Probation) may have its donor's wrong rows, so it has no vote.
 
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ pub struct Audit {
     siblings: [Peer; 2],
     /// How long a dispute may stay open before this replica goes mute.
     pub grace: Duration,
+    pub has_vote: bool,
     next: Time,
 }
 
@@ -43,10 +44,11 @@ struct Dispute {
 }
 
 impl Audit {
-    pub fn new(siblings: [NodeId; 2], grace: Duration, now: Time) -> Audit {
+    pub fn new(siblings: [NodeId; 2], grace: Duration, has_vote: bool, now: Time) -> Audit {
         Audit {
             siblings: siblings.map(|node| Peer { node, early: None, led_at: now, dispute: None }),
             grace,
+            has_vote,
             next: now,
         }
     }
@@ -86,7 +88,7 @@ impl Audit {
                 // The hash is a running sum, so agreement now also settles every earlier epoch.
                 peer.dispute.take_if(|dispute| dispute.epoch <= epoch);
                 if let Some(dispute) = third.dispute.as_mut().filter(|d| d.epoch <= epoch) {
-                    dispute.won = true;
+                    dispute.won = self.has_vote;
                 }
             }
             Ok(mine) => {
@@ -127,7 +129,7 @@ impl Audit {
         if context.now >= self.next {
             let open = self.disputes().filter(|(_, dispute)| !dispute.won);
             let newest = open.map(|(_, dispute)| dispute.epoch).max();
-            let known = hash_history.newest();
+            let known = hash_history.newest().filter(|_| self.has_vote);
             for peer in &self.siblings {
                 if let Some((epoch, hash)) = known {
                     context.send(peer.node, Sibling::Hash(epoch, hash.state));

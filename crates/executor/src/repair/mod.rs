@@ -7,8 +7,7 @@
 //! - `audit` compares hashes between siblings, and finds the replica that is outvoted.
 //! - `scrub` lets a replica check its own disk against its hash.
 //! - `mend` fills the holes of a damaged store from both siblings, and needs neither to be whole.
-//! - `state_transfer` is the recipient's side, `donor` is the donor's, and `digest_scan` finds the
-//!   rows that differ. `changed_keys` lets a transfer follow a donor that goes on writing.
+//! - `transfer` copies a sibling's store. `weight` says what a stored row adds to the hash.
 //! - `archive` keeps the inputs that a recipient must replay afterwards, and often spares it the
 //!   transfer. `retrieval` searches an archive, and `siblings` knows who needs one and who has one.
 //!
@@ -17,22 +16,16 @@
 
 mod archive;
 mod audit;
-mod changed_keys;
-mod digest_scan;
-mod donor;
 mod mend;
 mod retrieval;
 mod scrub;
 mod siblings;
-mod state_transfer;
+pub mod transfer;
+pub mod weight;
 
 pub use archive::{Archive, Shelving};
 pub use audit::Audit;
-pub use changed_keys::KeyRun;
-pub use digest_scan::{DigestScan, Donation, Selection, weight_replaced};
-pub use donor::Donor;
-pub use mend::{ANY_CHECKPOINT, Attempt, Mending, Progress, Survey};
+pub use mend::{Attempt, Lending, Mending, Progress, Survey};
 pub use retrieval::{Place, Query, Retrieval};
-pub use scrub::{Inspection, Scrub, scrub, scrub_stored};
+pub use scrub::{Inspection, SelfCheck, scrub_stored};
 pub use siblings::Siblings;
-pub use state_transfer::{DonorSearch, Offer, StateTransfer};

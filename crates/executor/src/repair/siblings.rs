@@ -37,7 +37,11 @@ impl Siblings {
     }
 
     pub fn has_one_serving(&self, now: Time, tuning: &ExecutorTuning) -> bool {
-        self.serving.values().any(|&at| now - at < 2 * tuning.hash_interval)
+        self.count_serving(now, tuning) > 0
+    }
+
+    pub fn count_serving(&self, now: Time, tuning: &ExecutorTuning) -> usize {
+        self.serving.values().filter(|&&at| now - at < 2 * tuning.hash_interval).count()
     }
 
     /// Notes that a sibling's archive lacks an input of this epoch, whatever it says later.

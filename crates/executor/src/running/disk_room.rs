@@ -6,7 +6,8 @@
 //! no compaction that could make some. Until then room is *awaited*, and writers wait too.
 //!
 //! No compaction frees what a snapshot reads. Once snapshots have taken most of the room, those of callers give way.
-//! So do a donor's. A backup's base keeps its own, and writers wait: under a steady load it would otherwise never end.
+//! A backup's base keeps its own, and so does a state transfer that advances. Writers then wait: under a steady load
+//! neither would otherwise end.
 //!
 //! Deletions go on, and live on the store's [`Margin`]. Each leaves a record of its id, even if it deletes nothing. So those
 //! that would leave a receipt end when the margin is thin. The others are rationed once it is gone, and never end for
@@ -201,17 +202,8 @@ impl Running {
         }
         self.squeeze_writes(context)?;
         self.ask_for_leave(context);
-        if self.is_disk_full()
-            && self.disk_room.margin == Margin::Gone
-            && self.checkpoint_age(context.now) >= SLOW_CHECKPOINT
-            && self.is_restartable()
-        {
-            self.donor.open_stored(context);
-        }
-        self.donor.is_hurried = self.disk_room.is_pinned;
         if self.disk_room.is_pinned {
             self.snapshots.give_way();
-            self.donor.give_way();
         }
         if context.now < context.replays_until
             && (self.impediment(context.now).is_none() || !self.scheduler.has_room())

@@ -8,7 +8,7 @@ use crate::{
     context::Context,
     job::{Product, Work},
     query::{Reply, Unanswered},
-    repair::Scrub,
+    repair::transfer::Verdict,
 };
 
 impl Running {
@@ -39,14 +39,7 @@ impl Running {
             Product::ReceiptsScanned(scan) => {
                 self.scheduler.state_mut().records.receipts.scanned(scan)
             }
-            Product::Checkpointed {
-                checkpoint_number,
-                watermark,
-                receipts,
-                offer,
-                keys,
-                measurement,
-            } => {
+            Product::Checkpointed { checkpoint_number, watermark, receipts, view, measurement } => {
                 assert!(self.checkpointing, "only a checkpoint that was started can finish");
                 // Senders may have dropped whatever the old watermark covers.
                 assert!(watermark.includes(&self.watermark), "a watermark never goes back");
@@ -63,31 +56,34 @@ impl Running {
                 (self.watermark, self.checkpointing) = (watermark, false);
                 self.last_checkpoint.1 = context.now;
                 self.disk_room.checkpointed(measurement, context.now);
-                self.donor.stored(keys, context);
-                if let Some((summary, view)) = offer {
-                    if self.scrub == Scrub::Wanted {
-                        self.scrub = Scrub::Running;
-                        context.start(Work::Scrub(summary.clone(), view.clone()));
+                self.donor.checkpoint_stored(context);
+                if let Some(view) = view {
+                    if self.self_check.begin() {
+                        context.start(Work::Scrub(view.clone()));
                     }
                     if self.inspection.begin(self.watermark.through, context.now) {
-                        context.start(Work::Inspect(summary.clone(), view.clone()));
+                        context.start(Work::Inspect(view.clone()));
                     }
                     self.lease_snapshot(&view, context);
-                    self.donor.offer((summary, view), &self.watermark, context);
                 }
             }
             Product::Measured(measurement) => self.disk_room.measured(measurement, context.now),
             Product::Scrubbed => {
                 context.counters.count(Event::Scrubbed);
-                self.scrub = Scrub::Passed;
+                self.self_check.pass();
             }
             Product::Inspected => {
                 self.inspection.pass(context.now, context.tuning.executor.min_inspection_rest);
             }
-            Product::StoredOpened(label, view) => self.donor.offer_stored(label, view, context),
             Product::StoreChecked => self.donor.store_checked(context.now),
-            Product::Donated { to, rows, are_later } => {
-                self.donor.scanned(to, rows, are_later, context)
+            Product::PiecesRead(read) => self.donor.pieces_read(read, context),
+            Product::Proved(Verdict::Unfinished(next)) => {
+                self.probation.as_mut().expect("it began the step").go_on(next, context.now)
+            }
+            Product::Proved(Verdict::Proven) => {
+                tracing::info!("the fetched state adds up to its hash");
+                context.counters.count(Event::TransferProven);
+                (self.probation, self.audit.has_vote) = (None, true);
             }
             Product::Shelved(places) => self.archive.stored(places, context),
             Product::Retrieved(replies) => self.archive.retrieved(replies, context),
@@ -109,7 +105,9 @@ impl Running {
             | Product::Surveyed(_)
             | Product::Attempted(_)
             | Product::Lent(..)
-            | Product::Patched { .. }
+            | Product::PiecesStored(_)
+            | Product::CopyClosed(_)
+            | Product::Proved(Verdict::Refuted(_))
             | Product::Rechecked => {
                 unreachable!("not started while running")
             }
@@ -128,6 +126,16 @@ impl Running {
         }
         if let Some((task, stored)) = self.scheduler.take_argument_load() {
             context.start(Work::LoadArguments(task, stored));
+        }
+    }
+
+    /// The jobs of a state transfer from this replica, and those that prove the one that it has had itself.
+    pub(super) fn tend_transfers(&mut self, context: &mut Context) {
+        self.donor.start_jobs(context);
+        if let Some(probation) = &mut self.probation {
+            let is_spare =
+                context.sibling_reports.count_serving(context.now, &context.tuning.executor) == 2;
+            probation.start_job(!is_spare || self.audit.notes().next().is_some(), context);
         }
     }
 
@@ -176,9 +184,9 @@ impl Running {
             {
                 context.wake_by(context.now);
             }
-            let offer = self.donor.checkpointing() || wants_scrub || is_settled;
-            let lists_keys = self.donor.needs_keys();
-            self.vouching.hold(Work::Checkpoint { checkpoint, offer, lists_keys });
+            self.donor.checkpoint_taken();
+            self.vouching
+                .hold(Work::Checkpoint { checkpoint, is_viewed: wants_scrub || is_settled });
         }
         context.wake_by(self.next_checkpoint);
     }
@@ -191,12 +199,12 @@ impl Running {
             && !self.is_checkpoint_due(context)
             && self.asked_through.is_none_or(|asked| asked <= self.watermark.through)
             && !self.snapshots.is_wanted()
-            && !self.donor.needs_keys()
+            && !self.donor.awaits_checkpoint()
             && !self.is_resizing(context)
     }
 
     fn wants_scrub(&self) -> bool {
-        self.scrub == Scrub::Wanted || self.inspection.is_wanted()
+        self.self_check.is_wanted() || self.inspection.is_wanted()
     }
 
     /// Whether some work cannot go on until another checkpoint has been taken.

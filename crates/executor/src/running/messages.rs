@@ -6,16 +6,13 @@
 //! together are dealt with in one batch.
 
 use lockstep_model::{
-    Event, NodeId, Time, Zone,
-    message::{Down, Message, Relayed, Resent, RowSetRun, Sibling, Want, Watermark},
+    Event, NodeId, Zone,
+    message::{Down, Message, Relayed, Resent, RowSetRun, Sibling, Want},
     store::Fault,
 };
 
 use super::Running;
-use crate::{
-    context::Context,
-    repair::{Query, Scrub},
-};
+use crate::{context::Context, repair::Query};
 
 impl Running {
     pub fn receive(
@@ -84,24 +81,31 @@ impl Running {
                 let mine = self.scheduler.hash_history.hash_at(epoch).map(|it| it.state);
                 self.audit.compare(from, epoch, hash, mine, context)?;
             }
-            Message::Sibling(Sibling::WantHash(epoch)) => {
+            Message::Sibling(Sibling::WantHash(epoch)) if self.audit.has_vote => {
                 if let Ok(hash) = self.scheduler.hash_history.hash_at(epoch) {
                     context.send(from, Sibling::Hash(epoch, hash.state));
                 }
             }
-            Message::Sibling(Sibling::WantState { session }) => {
+            Message::Sibling(Sibling::WantState { search, needs_check, is_doubted }) => {
                 // It may only have missed the word that this replica's archive has what it needs.
                 context.next_progress = now;
-                self.suspect_disk(from, session, now);
+                if self.self_check.hear_search(search, is_doubted, self.audit.is_mute(now)) {
+                    // The sibling has given up the state that it was arguing from.
+                    self.audit.drop_dispute(from);
+                }
                 if self.is_fit_to_donate(now) {
-                    self.donor.want_state(from, session, context);
+                    let is_active = self.is_active(now);
+                    let stored = self.is_restartable().then_some(&self.watermark);
+                    self.donor.want_state(
+                        (from, search),
+                        needs_check,
+                        (stored, is_active),
+                        context,
+                    );
                 }
             }
-            Message::Sibling(Sibling::WantRows { ticket, request, from: start, to, have }) => {
-                let asker = (from, ticket, request);
-                let dropped = Watermark { through: self.archive.dropped(), open: Vec::new() };
-                let gone = self.released.intersection(&dropped);
-                self.donor.want_rows(asker, (start..to, have), &gone, context);
+            Message::Sibling(Sibling::WantPieces { ticket, wanted, lost, probe }) => {
+                self.donor.want_pieces((from, ticket), wanted, (probe, lost), context)
             }
             Message::Sibling(Sibling::WantLeave { request }) => {
                 self.give_leave(from, request, context)
@@ -120,30 +124,9 @@ impl Running {
                 self.change_log.hear_trimmed(from, first, self.scheduler.recorder_mut(), context);
                 self.change_log.receive(from, asked, blocks, context)
             }
-            Message::Sibling(Sibling::Remind { ticket, request, attempt }) => {
-                self.donor.remind((from, ticket, request), attempt, context);
-            }
-            Message::Sibling(Sibling::WantNewer { ticket, round })
-                if self.is_fit_to_donate(now) =>
-            {
-                self.donor.want_newer(from, ticket, round, context);
-            }
             _ => {}
         }
         Ok(())
-    }
-
-    /// A sibling wants state. If this replica is mute, or the sibling's last state transfer
-    /// failed, the fault may be in this replica's disk.
-    fn suspect_disk(&mut self, from: NodeId, session: u64, now: Time) {
-        let suspect = self.audit.is_mute(now) || self.donor.has_served_before(from, session);
-        match self.scrub {
-            Scrub::Unneeded if suspect => self.scrub = Scrub::Wanted,
-            Scrub::Passed if !suspect => self.scrub = Scrub::Unneeded,
-            // The sibling has given up the state that it was arguing from.
-            Scrub::Passed => self.audit.drop_dispute(from),
-            _ => {}
-        }
     }
 
     pub(super) fn receive_relayed(

@@ -67,7 +67,10 @@ use crate::{
     job::Measurement,
     reads::Reads,
     recon,
-    repair::{Archive, Audit, Donor, Inspection, Scrub},
+    repair::{
+        Archive, Audit, Inspection, SelfCheck,
+        transfer::{Donor, Probation},
+    },
     schedule::{Scheduler, Turn},
     state::Overdrafts,
     subscription::Subscription,
@@ -84,7 +87,9 @@ pub struct Running {
     donor: Donor,
     pub archive: Archive,
     archived_slices: ArchivedSlices,
-    scrub: Scrub,
+    /// While the state that it has fetched is unproven.
+    pub probation: Option<Probation>,
+    self_check: SelfCheck,
     pub inspection: Inspection,
     pub change_log: Keeper,
     readers: Readers,
@@ -160,6 +165,7 @@ impl Running {
         context.counters.add(Event::RestoredMidEpoch, usize::from(!watermark.open.is_empty()));
         // Replicas checkpoint at different moments, so that one of the three is always undisturbed.
         let first_checkpoint = context.settings.checkpoint_interval.mul_f64(context.random.f64());
+        let probation = restored.fetched_from.map(|donor| Probation::new(donor, context));
         let mut running = Running {
             archive: Archive::after(summary.admitted.epoch),
             archived_slices: ArchivedSlices::NONE_YET,
@@ -172,13 +178,19 @@ impl Running {
                 context.random.u64(..),
                 now,
             ),
-            audit: Audit::new(context.siblings(), context.tuning.executor.dispute_grace, now),
+            audit: Audit::new(
+                context.siblings(),
+                context.tuning.executor.dispute_grace,
+                probation.is_none(),
+                now,
+            ),
             audience: Audience::default(),
             deferred: Default::default(),
             vouching: Default::default(),
             pace_meter: PaceMeter::new(),
             donor: Donor::default(),
-            scrub: Scrub::Unneeded,
+            probation,
+            self_check: SelfCheck::default(),
             inspection: Inspection::default(),
             change_log: Keeper::new(holdings, &context.memo.lasting_gaps, now),
             readers: Readers::default(),
@@ -287,6 +299,7 @@ impl Running {
             self.tend_moves(context);
             self.tend_changes(context);
             self.snapshots.start_jobs(context);
+            self.tend_transfers(context);
             self.start_checkpoint(context);
             self.store_if_vouched(context);
             self.start_measurement(context);
@@ -463,7 +476,10 @@ impl Running {
             }
             let retention = context.tuning.executor.returned_loan_retention;
             self.scheduler.exchange_mut().inbox.renewals.forget_old(now, retention);
-            self.donor.forget_abandoned(context);
+            self.donor.forget_abandoned(self.disk_room.is_pinned, context);
+            if self.audit.is_mute(now) {
+                self.donor.withdraw();
+            }
         } else {
             // What this turn has done must be reported even if no message follows. One usually does,
             // with the next batch.

@@ -83,10 +83,10 @@ impl Running {
             let (open, complete) =
                 (Vec::from_iter(history.sums().open().map(|it| it.0)), history.complete());
             let by_epoch = self.scheduler.exchange_mut().digests.take_finished(open.into_iter());
-            let was_active = self.vouching.was_active;
+            let (was_active, is_unproven) = (self.vouching.was_active, self.probation.is_some());
             context.send(
                 self.subscription.dispatcher(),
-                Up::Digests(Digests { by_epoch, complete, was_active }),
+                Up::Digests(Digests { by_epoch, complete, was_active, is_unproven }),
             );
             self.vouching.reported_at = now;
             self.vouching.was_active &= !self.scheduler.exchange().digests.is_empty();

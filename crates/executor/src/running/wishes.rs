@@ -20,7 +20,6 @@ use crate::{
     exchange::Route,
     job::Work,
     moves::{Cursor, Part},
-    repair::Scrub,
 };
 
 /// A source whose notes stay longer than a page agrees to the switch after this many more steps.
@@ -68,9 +67,8 @@ impl Running {
     }
 
     pub(super) fn tend_moves(&mut self, context: &mut Context) {
-        if std::mem::take(&mut self.scheduler.move_tasks.is_suspect) && self.scrub != Scrub::Running
-        {
-            self.scrub = Scrub::Wanted;
+        if std::mem::take(&mut self.scheduler.move_tasks.is_suspect) {
+            self.self_check.want();
         }
         let standby = self.scheduler.config().standby_of(context.partition);
         let (config, admitted) = (self.scheduler.config(), self.admitted());

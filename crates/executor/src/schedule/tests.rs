@@ -26,7 +26,12 @@ fn empty() -> Scheduler {
     let config = Config::first(lockstep_model::Topology { partitions: 1, lanes: 1 }).into();
     let records = Records::new(&settings, Default::default());
     let (tuning, now) = (Tuning::derive(&settings).unwrap(), Time::default());
-    let restored = Restored { summary: Summary::default(), records, slot_sums: Default::default() };
+    let restored = Restored {
+        summary: Summary::default(),
+        records,
+        slot_sums: Default::default(),
+        fetched_from: None,
+    };
     Scheduler::restore(restored, &settings, &tuning, (PartitionId(0), &config), 1, now)
 }
 

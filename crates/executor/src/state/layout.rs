@@ -26,6 +26,8 @@ pub const FRAGMENTS: &[u8] = &[0x85];
 /// The arguments of stuck transactions. They count as fragments, and follow all the others.
 pub const ARGUMENTS: &[u8] = &[0x85, 0xff];
 pub const SUMMARY: &[u8] = &[0x86];
+/// Only a fetched store has this [mark](crate::repair::transfer::Mark), until its rows have been found to add up.
+pub const MARK: &[u8] = &[0x87];
 pub const STUB: &[u8] = b"\xff\0large";
 /// A longer value is large.
 pub const MAX_INLINE_BYTES: usize = 1024;
@@ -90,14 +92,6 @@ pub fn pack_key(stored: &[u8]) -> Option<&[u8]> {
 pub fn tag_of_pack(stored: &[u8]) -> &[u8] {
     &stored[size_of::<u32>()..]
 }
-
-/// How much of the store lies before a place in it, in steps of which there are [`STEPS`].
-pub fn steps_before(place: &[u8]) -> u16 {
-    let byte = |index: usize| place.get(index).copied().unwrap_or(0);
-    u16::from_be_bytes([byte(0), byte(1)]).min(STEPS)
-}
-
-pub const STEPS: u16 = 2 * Slot::COUNT;
 
 /// The key of the records that expire at one time, from some offset among those.
 pub fn chunk_key(expiry: LogTime, offset: usize) -> Blob {

@@ -132,7 +132,7 @@ const REPLICA_COUNTS: [Count; 7] = [
     ("executed", "executed", "Transactions run"),
     ("disk_loads", "loaded", "Keys and prefixes that were not in memory, and were read from disk"),
     ("checkpoints", "checkpointed", "Checkpoints made durable"),
-    ("transferred_rows", "transferred_rows", "Rows copied from a sibling while catching up"),
+    ("transferred_bytes", "transferred_bytes", "Bytes copied from a sibling while catching up"),
     ("hash_agreements", "hashes_agreed", "Comparisons with a sibling's state hash that were equal"),
     ("hash_mismatches", "hashes_differed", "Times that a sibling's state hash began to differ"),
 ];

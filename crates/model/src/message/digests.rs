@@ -21,6 +21,8 @@ pub struct Digests {
     pub complete: Epoch,
     /// Whether a sequencer may have taken that output.
     pub was_active: bool,
+    /// Whether it has fetched its state, and may still share a wrong row with its donor.
+    pub is_unproven: bool,
 }
 
 impl OutputDigest {

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Slices, Watermark};
 use crate::{
-    Blob, Change, Digest, Epoch, Position, StateHash,
+    Blob, Epoch, Position, StateHash,
     change_log::{Block, Retirement},
+    codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,50 +17,52 @@ pub enum Sibling {
     /// The sender's state hash at an epoch.
     Hash(Epoch, StateHash),
     WantHash(Epoch),
+    /// The sender looks for a donor.
     WantState {
-        session: u64,
+        search: u64,
+        /// Whether it must delete its own store to make room. The receiver then reads all of its files before it offers them.
+        needs_check: bool,
+        /// Whether the receiver's last copy was damaged, or did not add up to its hash.
+        is_doubted: bool,
     },
-    /// A checkpoint is on offer. `summary` is the label of its summary, as stored.
+    /// The sender can give a checkpoint that includes `watermark`. `ticket` names that one transfer.
     Offer {
-        session: u64,
-        summary: Bytes,
-    },
-    /// Asks for the stored rows in `from..to`, except those whose digests are in `have`. Without
-    /// `have`, it asks for those that have been written or deleted since the round before.
-    WantRows {
+        search: u64,
         ticket: u64,
+        watermark: Watermark,
+        /// Whether callers wait for the sender, and not for its sibling.
+        is_active: bool,
+    },
+    /// The recipient has stored the pieces before `wanted`, and has room for those within it.
+    WantPieces {
+        ticket: u64,
+        wanted: Range<u64>,
+        /// These were lost, and should be sent again.
+        lost: Vec<u64>,
+        /// A new number asks for [`Sibling::Sent`].
+        probe: u64,
+    },
+    /// Part of a [copy](crate::store::Outgoing) of the donor's store.
+    Piece {
+        ticket: u64,
+        number: u64,
+        #[serde(with = "codec::shared")]
+        bytes: Bytes,
+    },
+    /// The pieces before `count` are ahead of this on the link, so any that has not come is lost.
+    Sent {
+        ticket: u64,
+        probe: u64,
+        count: u64,
+        /// What the donor has yet to send. `None` if the copy has ended.
+        left_bytes: Option<u64>,
+    },
+    /// For a damaged store: asks for the rows that the receiver has stored among these keys, of whatever checkpoint.
+    WantRows {
         request: u64,
-        from: Blob,
-        to: Blob,
-        have: Option<Vec<Digest>>,
+        keys: Range<Blob>,
     },
     Rows(Rows),
-    /// Asks what has become of a request for rows. Repeating that would be expensive for both.
-    Remind {
-        ticket: u64,
-        request: u64,
-        attempt: u32,
-    },
-    /// The donor is not working on that request. Any reply is ahead of this one on the link, so if
-    /// none has come it is lost.
-    NotPending {
-        request: u64,
-        attempt: u32,
-    },
-    /// The recipient has finished this round, and asks for a newer checkpoint than `ticket`.
-    WantNewer {
-        ticket: u64,
-        round: u32,
-    },
-    /// That checkpoint is being stored.
-    Preparing,
-    /// The reply. `knows_changes` says whether the donor can tell which rows differ between the two.
-    Newer {
-        ticket: u64,
-        round: u32,
-        summary: Bytes,
-        knows_changes: bool,
-    },
     /// The sender needs no slices or row sets that `done` covers. It keeps those that it has taken
     /// in after `archived_after`, and the receiver may ask for them.
     Progress {
@@ -89,8 +92,6 @@ pub enum Sibling {
     Leave {
         request: u64,
     },
-    /// Like [`Sibling::Rows`], but some may be of later checkpoints than the ticket's.
-    LaterRows(Rows),
     /// Asks for [`Retired::Have`]. This and the next pass between the drivers of partition 0, and no core sees them.
     WantRetired,
     Retired(Retired),
@@ -118,12 +119,5 @@ pub struct RetiredLog {
 pub struct Rows {
     pub request: u64,
     pub until: Blob,
-    pub rows: Vec<Change>,
-    /// For each digest in `have`: whether the donor has that row too.
-    pub kept: Vec<bool>,
-    /// Whether the partition's watermark and the donor's archive have passed the checkpoint, which
-    /// cannot then be replayed.
-    pub is_outdated: bool,
-    /// Whether the donor will soon be unable to remember all the keys written since the checkpoint.
-    pub has_many_changes: bool,
+    pub rows: Vec<(Blob, Blob)>,
 }

@@ -25,17 +25,14 @@ pub struct PullTuning {
     pub subscription_keep_alive: Duration,
     /// A replica's requests for slices from a sibling's archive. A reply is the size of a fragment.
     pub archived_slices: PullTimers,
-    /// The requests of a state transfer. A reply takes a disk scan and can be megabytes long.
+    /// The requests of a state transfer, and those for a damaged store's rows. A reply waits for a disk.
     pub state: PullTimers,
-    /// A state transfer is abandoned when the donor has sent no reply for this long, and for a quarter of the
+    /// A state transfer is abandoned when the donor has sent no piece for this long, and for a quarter of the
     /// time that the transfer has taken.
     pub donor_timeout: Duration,
-    /// A recipient that waits for its own disk keeps its donor's snapshot, until that disk has finished
+    /// A recipient that waits for its own disk keeps its donor's tables, until that disk has finished
     /// nothing for this long.
     pub hung_recipient_after: Duration,
-    /// A round of a state transfer that takes less than this is not followed by another, unless the
-    /// log has moved on.
-    pub short_round: Duration,
     /// A search for a donor starts afresh, under a new session, after this long.
     pub donor_search_lifetime: Duration,
 }
@@ -72,7 +69,6 @@ impl PullTuning {
             state: PullTimers::every(report_interval * 7),
             donor_timeout: report_interval * 40,
             hung_recipient_after: report_interval * 1200,
-            short_round: report_interval * 10,
             donor_search_lifetime: report_interval * 320,
         }
     }

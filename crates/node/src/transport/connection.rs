@@ -142,8 +142,8 @@ pub struct Connection {
     pub is_applicant: bool,
     /// Whether this side has dialled the peer's address for it. That is never so of a channel.
     pub dialled: bool,
-    /// Whether it is a sequencer's caller whose first bytes have not been seen.
-    pub may_be_trunk: bool,
+    /// Whether it is a caller whose first bytes have not been seen.
+    pub is_unsorted: bool,
     pub heard_at: Option<Time>,
     /// Whether the other side has closed, so that a short read does not mean there is no more.
     pub closing: bool,
@@ -214,7 +214,7 @@ impl Connection {
             awaits_lane: false,
             is_applicant: false,
             dialled: false,
-            may_be_trunk: false,
+            is_unsorted: false,
             heard_at: None,
             closing: false,
             stage: Stage::AwaitingHello,

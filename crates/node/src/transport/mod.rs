@@ -10,6 +10,7 @@
 //! is left of that part, so peers that have stopped reading never take all of it. A short backlog
 //! always takes another message, of any size, so a peer that keeps up loses nothing.
 
+mod bulk;
 mod channel;
 mod connection;
 mod delay;
@@ -33,6 +34,7 @@ mod writers;
 
 use std::{io, mem, sync::Arc, thread, time::Duration};
 
+use bulk::Bulk;
 use connection::{Connection, Ended, Item};
 use delay::DelayLine;
 use frame::Outbox;
@@ -91,6 +93,7 @@ pub struct Transport {
     /// Those that packed processes have dialled to this node, and those of its own process.
     trunks: Trunks,
     shared_trunks: Option<SharedTrunks>,
+    bulk: Bulk,
     /// The artificial delays within the node's zone, and to another.
     delays: Option<[Duration; 2]>,
     /// No delayed bytes are due before this.
@@ -122,6 +125,7 @@ impl Transport {
             max_backlog_bytes: cluster.settings_of(me).memory.peer_bytes,
             trunks: Trunks::new(reactor.seat().clone()),
             shared_trunks: None,
+            bulk: Bulk::new(me, reactor.inbox()),
             delays: cluster.settings.link_delays(),
             release_at: NEVER,
             cluster,
@@ -225,6 +229,7 @@ impl Transport {
         for key in mem::take(&mut self.to_read) {
             self.read(now, key, &mut deliver)?;
         }
+        self.bulk.take(now).into_iter().for_each(|(from, it)| deliver(now, from, it.into()));
         if called || self.trunks.has_unaccepted() {
             self.accept(now);
         }
@@ -256,6 +261,7 @@ impl Transport {
         // Adding up the backlogs visits every peer, so it is done only in a turn that finds a long one.
         let mut total_bytes = None;
         for (to, message) in messages.chain(gossip.into_iter().flatten()) {
+            let Some(message) = self.divert_bulk(now, to, message) else { continue };
             let (kind, item) = (message.kind(), Item::Message(message));
             let (mut unsent_bytes, mut opens_frame) = (0, false);
             let mut added_bytes = self.with_outbox(to, |outbox| {
@@ -428,7 +434,7 @@ impl Transport {
             let had_channel = self.accept_channel(now);
             let accepted = self.listener.accept().and_then(|(socket, remote)| {
                 let mut caller = Connection::accept(Stream::of_socket(socket)?, remote, now);
-                caller.may_be_trunk = matches!(self.me, NodeId::Sequencer(..));
+                caller.is_unsorted = true;
                 self.register(caller)
             });
             match accepted {

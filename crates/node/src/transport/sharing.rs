@@ -7,7 +7,7 @@ use std::{io, time::Duration};
 use lockstep_model::{NodeId, Time};
 
 use super::{
-    SILENCE, SharedTrunks, Transport, connection::Connection, link::Stream, peer_entry,
+    SILENCE, SharedTrunks, Transport, bulk, connection::Connection, link::Stream, peer_entry,
     trunks::FIRST_BYTES,
 };
 
@@ -19,9 +19,9 @@ impl Transport {
         self.shared_trunks = Some(trunks);
     }
 
-    /// Whether the connection may be read. If it turns out to be a trunk, the trunks take it over.
+    /// Whether the connection may be read. If it turns out to be a trunk, or to be for [bulk], it is handed over.
     pub(super) fn sort_caller(&mut self, key: usize) -> bool {
-        let Some(connection) = self.connections.get_mut(key).filter(|it| it.may_be_trunk) else {
+        let Some(connection) = self.connections.get_mut(key).filter(|it| it.is_unsorted) else {
             return true;
         };
         let mut first = [0; FIRST_BYTES.len()];
@@ -29,13 +29,18 @@ impl Transport {
         if matches!(peeked, Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock) {
             return false;
         }
-        connection.may_be_trunk = false;
-        if first == FIRST_BYTES {
-            let Connection { link, remote, .. } = self.connections.remove(key);
-            link.stream.deregister(&self.seat);
-            self.trunks.adopt(link, remote);
+        connection.is_unsorted = false;
+        let is_sequencer = matches!(self.me, NodeId::Sequencer(..));
+        if first != if is_sequencer { FIRST_BYTES } else { bulk::FIRST_BYTES } {
+            return true;
         }
-        first != FIRST_BYTES
+        let Connection { link, remote, .. } = self.connections.remove(key);
+        link.stream.deregister(&self.seat);
+        match is_sequencer {
+            true => self.trunks.adopt(link, remote),
+            false => self.bulk.accept(&link),
+        }
+        false
     }
 
     /// Accepts a channel that a caller has opened. False if there is none.

@@ -31,6 +31,8 @@ pub struct Ledger {
     digests: BTreeMap<Epoch, [Option<(OutputDigest, bool)>; 3]>,
     /// By zone.
     complete: [Epoch; 3],
+    /// By zone. Such a replica vouches for nothing, and sides with nobody.
+    is_unproven: [bool; 3],
     /// The first epoch in which two digests differ, and when that was found.
     dispute: Option<(Epoch, Time)>,
     /// The replica that was last outvoted, and until when it is distrusted.
@@ -57,7 +59,8 @@ struct Alarm {
 
 impl Ledger {
     fn hear(&mut self, zone: Zone, report: Digests, now: Time) {
-        self.complete[zone.index()] = report.complete;
+        self.is_unproven[zone.index()] = report.is_unproven;
+        self.complete[zone.index()] = if report.is_unproven { Epoch(0) } else { report.complete };
         for (epoch, digest) in report.by_epoch {
             let all = self.digests.entry(epoch).or_default();
             all[zone.index()] = Some((digest, report.was_active));
@@ -80,8 +83,11 @@ impl Ledger {
         self.dispute.map_or(complete[1], |(epoch, _)| complete[1].min(epoch.back(1)))
     }
 
-    /// Moves a distrusted replica to the end.
+    /// Moves a distrusted replica to the end, and before it one that is busy checking the state that it has fetched.
     pub fn rank(&self, mut zones: [Zone; 3], now: Time) -> [Zone; 3] {
+        if self.is_unproven.contains(&true) {
+            zones.sort_by_key(|zone| self.is_unproven[zone.index()]);
+        }
         if let Some((outvoted, _)) = self.outvoted.filter(|it| now < it.1) {
             zones.sort_by_key(|&zone| zone == outvoted);
         }
@@ -96,7 +102,8 @@ impl Ledger {
             return false;
         }
         let reported = || Zone::ALL.into_iter().filter_map(|zone| Some((zone, all[zone.index()]?)));
-        let is_alone = |digest| reported().filter(|it| it.1.0.agrees_with(digest)).count() == 1;
+        let voters = || reported().filter(|it| !self.is_unproven[it.0.index()]);
+        let is_alone = |digest| voters().filter(|it| it.1.0.agrees_with(digest)).count() < 2;
         let suspects = Vec::from_iter(reported().filter(|it| is_alone(it.1.0)));
         tracing::error!(%partition, %epoch, ?suspects, "replicas made different results or row sets");
         context.counters.count(Event::CopiesDiffered);

@@ -45,6 +45,7 @@ mod stuck;
 mod tenants;
 mod time_and_config;
 mod timers;
+mod transfers;
 mod vouching;
 mod waits;
 mod wide;

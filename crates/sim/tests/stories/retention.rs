@@ -11,11 +11,11 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Backup, Kind, MS, Micros, SECOND, Scenario, Slowness, World};
 
-const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
+pub const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
 const WIDE: Topology = Topology { lanes: 3, partitions: 3 };
-const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
-const VICTIM: NodeId = NodeId::Replica(PartitionId(1), Zone(2));
-const SIBLINGS: [NodeId; 2] =
+pub const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
+pub const VICTIM: NodeId = NodeId::Replica(PartitionId(1), Zone(2));
+pub const SIBLINGS: [NodeId; 2] =
     [NodeId::Replica(PartitionId(1), Zone(0)), NodeId::Replica(PartitionId(1), Zone(1))];
 
 /// Each story sends a request of about this size at this interval: 400 KB a second.
@@ -24,10 +24,10 @@ const GAP_US: Micros = 10 * MS;
 /// The load fills a token's quota of this share in under three seconds.
 const SHARE_BYTES: usize = 2 << 20;
 const OUTAGE_US: Micros = 12 * SECOND;
-const FOR_GOOD_US: Micros = 3600 * SECOND;
+pub const FOR_GOOD_US: Micros = 3600 * SECOND;
 
 /// Production's timers and replay window, and no load but the story's.
-fn scenario(topology: Topology) -> Scenario {
+pub fn scenario(topology: Topology) -> Scenario {
     let mut scenario = Scenario::calm(1, topology);
     (scenario.settings, scenario.request_gap_us) = (Settings::default(), FOR_GOOD_US);
     scenario
@@ -41,22 +41,22 @@ fn with_small_logs(topology: Topology) -> Scenario {
     scenario
 }
 
-fn running(scenario: Scenario) -> World {
+pub fn running(scenario: Scenario) -> World {
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
     world
 }
 
-fn update(checks: Vec<Check>, mutations: Vec<Mutation>) -> Draft {
+pub fn update(checks: Vec<Check>, mutations: Vec<Mutation>) -> Draft {
     Draft { id: None, accesses: Vec::new(), op: Op::Update { checks, mutations } }
 }
 
-fn key(world: &World, partition: u16, name: impl std::fmt::Display) -> String {
+pub fn key(world: &World, partition: u16, name: impl std::fmt::Display) -> String {
     world.tag_on(PartitionId(partition), &name.to_string())
 }
 
-fn put(key: String, fill: u64, bytes: usize) -> Mutation {
+pub fn put(key: String, fill: u64, bytes: usize) -> Mutation {
     Mutation::Put(key.into(), vec![fill as u8; bytes].into())
 }
 
@@ -67,7 +67,7 @@ fn writes_to(partition: u16) -> impl Fn(&World, u64) -> Draft {
     }
 }
 
-fn submit(world: &mut World, via: NodeId, draft: Draft, timeout_us: Micros) -> SubmissionId {
+pub fn submit(world: &mut World, via: NodeId, draft: Draft, timeout_us: Micros) -> SubmissionId {
     let txn = world.seal(draft);
     world.submit(via, &txn, Wait::Outcome, timeout_us)
 }
@@ -105,7 +105,7 @@ fn serve_through_outage(world: &mut World, via: &[NodeId], request: impl Fn(&Wor
     serve_until(world, via, request, |world| world.now() >= end);
 }
 
-fn store(world: &mut World, rows: impl Iterator<Item = Mutation>, gap_us: Micros) {
+pub fn store(world: &mut World, rows: impl Iterator<Item = Mutation>, gap_us: Micros) {
     let mut sent = Vec::new();
     for row in rows {
         sent.push(submit(world, VIA, update(Vec::new(), vec![row]), 2 * SECOND));
@@ -115,11 +115,11 @@ fn store(world: &mut World, rows: impl Iterator<Item = Mutation>, gap_us: Micros
     assert_committed(world, &sent);
 }
 
-fn is_serving(world: &World, node: NodeId) -> bool {
+pub fn is_serving(world: &World, node: NodeId) -> bool {
     world.replica_status(node).is_some_and(|status| status.serving)
 }
 
-fn count(world: &World, node: NodeId, event: Event) -> u64 {
+pub fn count(world: &World, node: NodeId, event: Event) -> u64 {
     world.replica_status(node).unwrap().counters.get(event)
 }
 
@@ -246,8 +246,7 @@ fn a_partition_that_cannot_checkpoint_is_throttled_before_its_slices_pass_their_
     world.settle();
 }
 
-/// Even a comparison of the two stores takes several times as long as the log lasts, and
-/// there is no room for archives.
+/// The base takes several times as long as the log lasts, and there is no room for archives.
 #[test]
 fn a_replica_whose_fetch_outlasts_the_log_catches_up_under_the_load() {
     for has_old_disk in [false, true] {
@@ -307,7 +306,7 @@ fn a_long_fetch_waits_out_a_donor_whose_disk_stalls_and_gives_up_on_one_that_sta
         (scenario.settings.fetch_chunk_bytes, scenario.settings.replay_epochs) = (64, 100);
         let mut world = running(scenario);
         let tag = key(&world, 1, "cold");
-        store(&mut world, (0..300).map(|row| put(format!("{tag}{row}"), row, 50)), MS);
+        store(&mut world, (0..10_000).map(|row| put(format!("{tag}{row}"), row, 50)), MS);
         world.run_for(30 * SECOND);
         world.restore(VICTIM, Backup::default(), MS);
         world.slow_down(VICTIM, Slowness::Links(50 * MS), 25 * SECOND);
@@ -525,11 +524,11 @@ fn lend_to_many_hosts(loan_bytes: usize, share_bytes: usize) {
     world.settle();
 }
 
-/// Here the log lasts for less time than a round takes, since the donor cannot remember its keys.
+/// Here the checkpoints outrun the link, and the log lasts for less time than a base takes.
 #[test]
-fn a_replica_that_the_log_outruns_in_every_round_replays_from_its_donor() {
+fn a_replica_that_the_log_outruns_replays_from_its_donor() {
     let mut scenario = with_small_logs(SMALL);
-    (scenario.settings.fetch_chunk_bytes, scenario.settings.memory.changed_key_bytes) = (64, 0);
+    (scenario.settings.fetch_chunk_bytes, scenario.settings.memory.transfer_bytes) = (64, 0);
     let mut world = running(scenario);
     let tag = key(&world, 1, "cold");
     store(&mut world, (0..1000).map(|row| put(format!("{tag}{row}"), row, 50)), MS);
@@ -549,11 +548,11 @@ fn a_replica_that_the_log_outruns_in_every_round_replays_from_its_donor() {
 }
 
 #[test]
-fn a_whole_copy_that_can_be_replayed_is_not_compared_again_if_its_donor_loses_track() {
+fn a_copy_in_a_small_window_ends_beside_frequent_checkpoints() {
     let mut scenario = scenario(SMALL);
     let settings = &mut scenario.settings;
     (settings.fetch_chunk_bytes, settings.replay_epochs) = (64, 20);
-    (settings.memory.changed_key_bytes, settings.memory.checkpoint_bytes) = (0, 20_000);
+    (settings.memory.transfer_bytes, settings.memory.checkpoint_bytes) = (0, 20_000);
     settings.checkpoint_interval = Duration::from_millis(100);
     let mut world = running(scenario);
     let tag = key(&world, 1, "cold");
@@ -570,12 +569,11 @@ fn a_whole_copy_that_can_be_replayed_is_not_compared_again_if_its_donor_loses_tr
         is_serving(world, VICTIM)
     });
     assert_eq!(count(&world, VICTIM, Event::TransferFinished), 1);
-    assert_eq!(count(&world, VICTIM, Event::TransferReusedRows), 0, "it compared its rows again");
     world.settle();
 }
 
 /// Writes to partition 0, while a replica of partition 1 fetches state to a disk so slow
-/// that the log outruns each round. Gives the requests from before it served, and from after.
+/// that the log outruns each checkpoint. Gives the requests from before it served, and from after.
 fn load_beside_a_slow_fetch(disk_us: Micros, max_us: Micros) -> (World, [Vec<SubmissionId>; 2]) {
     let mut world = running(with_small_logs(SMALL));
     world.restore(VICTIM, Backup::default(), 5 * SECOND);
@@ -602,14 +600,14 @@ fn a_slow_replica_catches_up_under_the_load_and_nobody_is_refused() {
         assert!(!after.is_empty(), "it did not catch up");
         assert_eq!(count(&world, VICTIM, Event::TransferAbandoned), 0, "its donor forgot it");
         assert_committed(&world, &[before, after].concat());
-        // With the quicker disk, a lucky round can end just before the log gives way.
+        // With the quicker disk, a lucky transfer can end just before the log gives way.
         let was_outrun = count(&world, VICTIM, Event::ArchiveReplayed) > 0;
         assert!(was_outrun || disk_us < SECOND, "the log did not outrun it");
         world.settle();
     }
 }
 
-/// Each request leaves a record at the end of the store, and the replica copies about one in a round trip.
+/// Each request leaves a record, and a piece holds about one.
 fn fetch_beside_new_records(seed: u64) {
     let replica = NodeId::Replica(PartitionId(0), Zone(1));
     let mut scenario = Scenario::calm(seed, Topology { lanes: 1, partitions: 1 });
@@ -619,7 +617,7 @@ fn fetch_beside_new_records(seed: u64) {
     [settings.request_ttl, settings.copy_lifetime] = [Duration::from_secs(1); 2];
     settings.memory.closed_record_bytes = 0;
     settings.checkpoint_interval = Duration::from_millis(35);
-    (settings.fetch_chunk_bytes, settings.memory.changed_key_bytes) = (93, 12_000);
+    (settings.fetch_chunk_bytes, settings.memory.transfer_bytes) = (93, 12_000);
     let mut world = running(scenario);
     world.run_for(2 * SECOND);
     world.restore(replica, Backup::default(), 3 * SECOND);

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     parity,
     table::{self, Directory, Table, TableId},
-    version::{Layer, Merge, Version},
+    version::{Family, Layer, Merge, Version},
 };
 use crate::files::{self, disk_fault};
 
@@ -35,13 +35,37 @@ pub struct Manifest {
     pub families: [Vec<Layer<TableId>>; FAMILY_STARTS.len()],
 }
 
-pub fn save(dir: &Path, version: &Version) -> Result<(), Fault> {
-    let mut manifest = Manifest::default();
-    for (listed, family) in manifest.families.iter_mut().zip(&version.families) {
-        *listed = convert(&family.layers, |table| Ok(table.id))?;
+impl Manifest {
+    pub fn of(version: &Version) -> Manifest {
+        let listed = |family: &Family| Vec::from_iter(family.layers.iter().map(ids_of));
+        Manifest { families: version.families.each_ref().map(listed) }
     }
-    let encoded = codec::encode(&manifest);
-    let stored = [&crc32fast::hash(&encoded).to_le_bytes(), &encoded[..]].concat();
+
+    pub fn version(
+        &self,
+        table: impl Fn(&TableId) -> Result<Arc<Table>, Fault>,
+    ) -> Result<Version, Fault> {
+        let mut version = Version::default();
+        for (family, listed) in version.families.iter_mut().zip(&self.families) {
+            family.layers =
+                listed.iter().map(|it| convert(it, &table)).collect::<Result<_, _>>()?;
+        }
+        Ok(version)
+    }
+}
+
+pub fn ids_of(layer: &Layer) -> Layer<TableId> {
+    convert(layer, |table| Ok(table.id)).expect("no table is opened")
+}
+
+/// The encoding of a value, after its CRC-32.
+pub fn sealed(value: &impl Serialize) -> Vec<u8> {
+    let encoded = codec::encode(value);
+    [&crc32fast::hash(&encoded).to_le_bytes(), &encoded[..]].concat()
+}
+
+pub fn save(dir: &Path, version: &Version) -> Result<(), Fault> {
+    let stored = sealed(&Manifest::of(version));
     // The first of these also makes the tables' names durable.
     [COPY_NAME, NAME].into_iter().try_for_each(|name| write(&dir.join(name), &stored))
 }
@@ -63,10 +87,7 @@ fn renew_copy(dir: &Path) -> Result<(), Fault> {
 
 /// Opens the listed tables and removes all others, or begins an empty store.
 pub fn load(directory: &Arc<Directory>) -> Result<Version, Fault> {
-    let (manifest, mut version) = (read(directory, NAME)?, Version::default());
-    for (family, listed) in version.families.iter_mut().zip(&manifest.families) {
-        family.layers = convert(listed, |&id| Table::open(directory, id).map(Arc::new))?;
-    }
+    let version = read(directory, NAME)?.version(|&id| Table::open(directory, id).map(Arc::new))?;
     renew_copy(&directory.path)?;
     remove_unlisted(&directory.path, &version).map(|()| version)
 }
@@ -94,8 +115,8 @@ fn read(directory: &Directory, name: &str) -> Result<Manifest, Fault> {
     let manifest: Manifest = codec::decode(encoded)
         .map_err(|_| disk_fault(&path)(io::Error::other("another version wrote it")))?;
     let avoid = |number: u64| directory.next_number.fetch_max(number + 1, Relaxed);
-    for layers in &manifest.families {
-        convert(layers, |id| Ok(avoid(id.number)))?;
+    for layer in manifest.families.iter().flatten() {
+        convert(layer, |id| Ok(avoid(id.number)))?;
     }
     let numbers = present.iter().filter_map(|it| it.file_stem()?.to_str()?.parse::<u32>().ok());
     numbers.for_each(|number| _ = avoid(number.into()));
@@ -128,23 +149,20 @@ fn table_files(dir: &Path) -> Result<BTreeSet<PathBuf>, Fault> {
     Ok(files.filter(|path| is_table(path) || parity::is_parity(path)).collect())
 }
 
-fn checked(stored: &[u8]) -> Option<&[u8]> {
+pub fn checked(stored: &[u8]) -> Option<&[u8]> {
     let (&checksum, rest) = stored.split_first_chunk()?;
     (crc32fast::hash(rest) == u32::from_le_bytes(checksum)).then_some(rest)
 }
 
-fn convert<A, B>(
-    layers: &[Layer<A>],
+pub fn convert<A, B>(
+    layer: &Layer<A>,
     table: impl Fn(&A) -> Result<B, Fault>,
-) -> Result<Vec<Layer<B>>, Fault> {
+) -> Result<Layer<B>, Fault> {
     let run = |run: &Vec<A>| run.iter().map(&table).collect::<Result<Vec<B>, Fault>>();
     let merge = |Merge { inputs, from, from_hash }: &Merge<A>| {
         let inputs = inputs.iter().map(run).collect::<Result<_, Fault>>();
         inputs.map(|inputs| Merge { inputs, from: from.clone(), from_hash: *from_hash })
     };
-    let layer = |it: &Layer<A>| {
-        let merge = it.merge.as_ref().map(merge).transpose()?;
-        Ok(Layer { run: run(&it.run)?, merge, growth: it.growth })
-    };
-    layers.iter().map(layer).collect()
+    let merge = layer.merge.as_ref().map(merge).transpose()?;
+    Ok(Layer { run: run(&layer.run)?, merge, growth: layer.growth })
 }

@@ -8,6 +8,7 @@
 //! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it. [weeding] spares scans the deleted rows,
 //!   and [splicing] keeps the files few.
 //! - [space] says what fits on the disk, and [clearing] helps a commit that does not.
+//! - [outgoing] reads a copy of the store for a sibling, and [incoming] writes one.
 //! - [scrub] looks for damage, and [salvage] reads what damage has left, with the help of [parity].
 //!
 //! `journal/own-tables.md` compares it with RocksDB.
@@ -17,11 +18,14 @@
 
 mod ahead;
 mod block;
+mod checker;
 mod clearing;
 mod compaction;
 mod filter;
+mod incoming;
 mod manifest;
 mod merged;
+mod outgoing;
 mod parity;
 mod policy;
 mod read_limit;
@@ -34,6 +38,8 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod uncached;
+mod unsent;
 mod version;
 mod weeding;
 mod writer;
@@ -52,11 +58,11 @@ use std::{
 use bytes::Bytes;
 use clearing::{Clearer, Permission};
 use lockstep_model::{
-    Blob, Memory,
+    Blob, Change, Memory,
     change_log::ChangeLog,
     store::{
-        Direction, FAMILY_STARTS, Fault, IsSound, Margin, PlanClearing, Salvage, Scratch,
-        StateStore, View, Visit, Write,
+        Direction, FAMILY_STARTS, Fault, Incoming, IsSound, Margin, Outgoing, PlanClearing,
+        Salvage, Scratch, StateStore, View, Visit, Write, writes_of,
     },
 };
 use policy::{Backlog, Policy};
@@ -67,7 +73,7 @@ use scrub::Scrub;
 use space::{LAST_BYTES, Space};
 use table::{Directory, Source};
 use tree::Tree;
-use version::{Version, family_of};
+use version::{Commit, Layer, Version, family_of};
 use writer::RunWriter;
 
 use crate::{
@@ -339,7 +345,7 @@ impl TableStore {
             .filter(|&(key, value)| !is_sparing || value.is_some() || self.get(key) != Ok(None));
         let mut deletions = weeding::Stretches::default();
         let writes = writes.inspect(|&write| deletions.note(write));
-        let (mut writes, mut runs) = (writes.peekable(), Vec::new());
+        let mut writes = writes.peekable();
         if writes.peek().is_none() {
             return Ok(());
         }
@@ -347,17 +353,7 @@ impl TableStore {
         if !was_damaged {
             self.wait_for_compaction(|| self.space())?;
         }
-        while let Some(family) = writes.peek().map(|(key, _)| family_of(key)) {
-            let within = std::iter::from_fn(|| writes.next_if(|(key, _)| family_of(key) == family));
-            runs.push((
-                family,
-                self.write(family, within, clearer).map_err(|it| self.tree.excuse(it))?,
-            ));
-        }
-        self.tree.change(|version| {
-            let mut runs = runs.into_iter();
-            runs.try_for_each(|(family, (run, growth))| version.families[family].add(run, growth))
-        })?;
+        self.tree.commit(self.write_all(writes, clearer)?)?;
         deletions.name_all(&self.tree);
         if was_damaged {
             manifest::remove_unlisted(&self.tree.directory.path, &self.tree.current())?;
@@ -365,6 +361,48 @@ impl TableStore {
         }
         // Only now, so that the newest rows are stored before the replica stops to mend the others.
         self.tree.damage.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Makes the store hold just this version, and these few entries of one family.
+    fn replace(&self, mut version: Version, entries: &[Change]) -> Result<(), Fault> {
+        if let Some((first, _)) = entries.first() {
+            self.wait_for_room(&mut Clearer::new(self, None), Space::has_last_room)?;
+            let mut writer = RunWriter::new(&self.tree.directory, u64::MAX);
+            writes_of(entries).try_for_each(|entry| writer.add(entry).map(drop))?;
+            let run = writer.finish()?;
+            let growth = run::bytes_of(&run) as i64;
+            version.families[family_of(first)].add(run, growth)?;
+        }
+        let was_damaged = self.salvaged().take().is_some();
+        // A merge under way would bring its rows back.
+        self.stop_compaction();
+        let result = self.tree.change(|old| {
+            *old = version;
+            Ok(())
+        });
+        if was_damaged && result.is_ok() {
+            self.tree.state().forget_retired();
+            manifest::remove_unlisted(&self.tree.directory.path, &self.tree.current())?;
+            self.start_threads();
+        } else {
+            self.start_compaction();
+        }
+        result
+    }
+
+    fn write_all<'a>(
+        &self,
+        writes: impl Iterator<Item = Write<'a>>,
+        clearer: &mut Clearer,
+    ) -> Result<Commit, Fault> {
+        let (mut writes, mut commit) = (writes.peekable(), Commit(Vec::new()));
+        while let Some(family) = writes.peek().map(|(key, _)| family_of(key)) {
+            let within = std::iter::from_fn(|| writes.next_if(|(key, _)| family_of(key) == family));
+            let (run, growth) =
+                self.write(family, within, clearer).map_err(|it| self.tree.excuse(it))?;
+            commit.0.push((family, Layer { run, merge: None, growth }));
+        }
+        Ok(commit)
     }
 
     /// Writes a commit's tables for one family, and estimates their [growth](version::Layer::growth).
@@ -375,7 +413,7 @@ impl TableStore {
         clearer: &mut Clearer,
     ) -> Result<(Run, i64), Fault> {
         // A little may go below the floor, or a full disk would stop the checkpoints that let the logs be trimmed.
-        self.wait_for_room(clearer, |space| space.free_bytes >= 2 * LAST_BYTES)?;
+        self.wait_for_room(clearer, Space::has_last_room)?;
         let mut fitting_bytes = LAST_BYTES / 2;
         let is_short = self.tree.is_short.load(Relaxed);
         let max_sampled = if is_short { MAX_SAMPLED_KEYS_WHEN_SHORT } else { MAX_SAMPLED_KEYS };
@@ -495,20 +533,15 @@ impl StateStore for TableStore {
     }
 
     fn reset(&self, key: &[u8], value: &[u8]) -> Result<(), Fault> {
-        let (run, _) = self.write(
-            family_of(key),
-            [(key, Some(value))].into_iter(),
-            &mut Clearer::new(self, None),
-        )?;
-        let growth = run::bytes_of(&run) as i64;
-        // A merge under way would bring its rows back.
-        self.stop_compaction();
-        let result = self.tree.change(|version| {
-            *version = Default::default();
-            version.families[family_of(key)].add(run, growth)
-        });
-        self.start_compaction();
-        result
+        self.replace(Version::default(), &[(key.into(), Some(value.into()))])
+    }
+
+    fn send_copy(self: Arc<Self>) -> Box<dyn Outgoing> {
+        Box::new(outgoing::Sender::begin(&self.tree))
+    }
+
+    fn receive_copy(self: Arc<Self>, marks: Vec<Change>) -> Box<dyn Incoming> {
+        Box::new(incoming::Receiver::new(self, marks))
     }
 
     fn room(&self) -> Result<u64, Fault> {

@@ -7,10 +7,6 @@
 //! A deleted file can still be read through its descriptor, but only until the process ends. So it is put back at once.
 
 use std::{
-    fs::File,
-    io,
-    ops::Range,
-    os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
     sync::{
         Arc,
@@ -23,24 +19,20 @@ use std::{
 use lockstep_model::store::Fault;
 
 use super::{
-    block::{self, LENGTH_BYTES},
-    compaction,
-    filter::{self, LINE_BYTES},
-    manifest, parity,
+    checker::{Checker, Shape},
+    compaction, manifest, parity,
     table::{self, Directory, Source, Table},
     tree::Tree,
+    uncached::{READ_BYTES, Uncached},
     writer::Draft,
 };
 use crate::files::{self, PIECE_BYTES, disk_fault};
 
-const READ_BYTES: usize = 256 << 10;
 /// After each read. That gives 4 MiB a second, or 10 GB in 40 minutes.
 const REST: Duration = Duration::from_micros(62_500);
 const REST_BETWEEN_PASSES: Duration = Duration::from_secs(30);
 /// How often to look for deleted files.
 const NAMES_INTERVAL: Duration = Duration::from_secs(1);
-/// Of the offset, the length and the memory of a read that passes the cache.
-const ALIGNMENT: usize = 4096;
 
 /// The thread. Dropping this ends it.
 pub struct Scrub(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
@@ -126,7 +118,7 @@ fn is_parity_intact(table: &Table, path: &Path, mut goes_on: impl FnMut() -> boo
     };
     let mut is_stopped = false;
     let is_intact = parity::is_intact(table, metadata.len() as usize, |offset, length, test| {
-        is_stopped = offset + length as u64 > file.held.end && !goes_on();
+        is_stopped = !file.holds(offset + length as u64) && !goes_on();
         !is_stopped && file.read(offset, length).is_ok_and(test)
     });
     is_intact || is_stopped
@@ -135,30 +127,12 @@ fn is_parity_intact(table: &Table, path: &Path, mut goes_on: impl FnMut() -> boo
 /// Checks a table's file, for as long as `goes_on` says so before each read.
 pub fn check(table: &Table, mut goes_on: impl FnMut() -> bool) -> Result<(), Fault> {
     let path = &table.path();
-    let (seed, lines, fault) = (table.id.seed, table.outline.filter_lines, table::read_fault(path));
+    let (fault, mut checker) = (table::read_fault(path), Checker::new(Shape::of(table)));
     let mut file = Uncached::open(path).map_err(&fault)?;
-    let (mut offset, mut allowed) = (0, 0);
-    while offset < table.bytes() {
-        while allowed <= offset {
-            if !goes_on() {
-                return Ok(());
-            }
-            allowed += READ_BYTES as u64;
-        }
-        let line = offset.checked_sub(table.outline.entry_bytes).map(|it| it / LINE_BYTES as u64);
-        if let Some(number) = line.filter(|&it| it < lines.into()) {
-            let line = file.read(offset, LINE_BYTES).map_err(&fault)?.first_chunk();
-            if !line.is_some_and(|it| filter::is_intact(it, number as u32, lines, seed)) {
-                return Err(table.damaged("its filter"));
-            }
-            offset += LINE_BYTES as u64;
-        } else {
-            let length = block::length(file.read(offset, LENGTH_BYTES).map_err(&fault)?)
-                .filter(|&it| offset + it as u64 <= table.bytes())
-                .ok_or_else(|| table.damaged("a block"))?;
-            table.check(file.read(offset, length).map_err(&fault)?, offset)?;
-            offset += length as u64;
-        }
+    for offset in (0..table.bytes()).step_by(READ_BYTES).take_while(|_| goes_on()) {
+        let length = READ_BYTES.min((table.bytes() - offset) as usize);
+        let bytes = file.read(offset, length).map_err(&fault)?;
+        checker.take(bytes).map_err(|part| table.damaged(part))?;
     }
     Ok(())
 }
@@ -193,44 +167,4 @@ fn write_again(directory: &Directory, table: &Table) -> Result<(), Fault> {
 
 fn is_gone(table: &Table) -> bool {
     matches!(table.path().try_exists(), Ok(false))
-}
-
-/// A file that is read past the kernel's cache, if its file system allows that.
-struct Uncached {
-    file: File,
-    buffer: Vec<u8>,
-    /// The part of the file that the buffer holds, from its first aligned byte on.
-    held: Range<u64>,
-}
-
-impl Uncached {
-    fn open(path: &Path) -> io::Result<Uncached> {
-        let file = match File::options().read(true).custom_flags(libc::O_DIRECT).open(path) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => File::open(path),
-            file => file,
-        };
-        Ok(Uncached { file: file?, buffer: Vec::new(), held: 0..0 })
-    }
-
-    /// Offsets must ascend.
-    fn read(&mut self, offset: u64, length: usize) -> io::Result<&[u8]> {
-        let end = offset + length as u64;
-        if end > self.held.end {
-            let start = offset - offset % ALIGNMENT as u64;
-            let bytes = ((end - start) as usize).next_multiple_of(ALIGNMENT).max(READ_BYTES);
-            self.buffer.resize(bytes + ALIGNMENT, 0);
-            let skipped = self.buffer.as_ptr().align_offset(ALIGNMENT);
-            let aligned = &mut self.buffer[skipped..][..bytes];
-            self.held = start..start;
-            while self.held.end < end {
-                let rest = &mut aligned[(self.held.end - start) as usize..];
-                match self.file.read_at(rest, self.held.end)? {
-                    0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                    read => self.held.end += read as u64,
-                }
-            }
-        }
-        let skipped = self.buffer.as_ptr().align_offset(ALIGNMENT);
-        Ok(&self.buffer[skipped + (offset - self.held.start) as usize..][..length])
-    }
 }

@@ -92,6 +92,11 @@ impl Space {
         self.above_floor() <= self.margin() / 2
     }
 
+    /// Whether the smallest table fits.
+    pub fn has_last_room(&self) -> bool {
+        self.free_bytes >= 2 * LAST_BYTES
+    }
+
     /// How much a commit can write that adds no rows.
     pub fn beside_merge(&self) -> u64 {
         self.free_bytes.saturating_sub(MERGE_BYTES)

@@ -22,8 +22,9 @@ use super::{
     policy::{Backlog, Policy},
     run::{self, Run},
     space::Space,
-    table::Directory,
-    version::{Family, Layer, Version},
+    table::{Directory, Table},
+    unsent::Unsent,
+    version::{Commit, Family, Layer, Version},
 };
 use crate::{
     files::{disk_fault, shown},
@@ -59,6 +60,8 @@ pub struct State {
     /// The size of those whose files are being removed.
     leaving_bytes: u64,
     earlier: Vec<Weak<Version>>,
+    /// Of the copies that are being sent.
+    unsent: Vec<Weak<Unsent>>,
 }
 
 /// What compaction should do next.
@@ -69,8 +72,8 @@ pub enum Task {
 
 impl Tree {
     pub fn new(directory: Arc<Directory>, version: Version, policy: Policy) -> Tree {
-        let (failure, retired, leaving_bytes, earlier) = Default::default();
-        let state = Mutex::new(State { policy, failure, retired, leaving_bytes, earlier });
+        let (failure, retired, leaving_bytes, earlier, unsent) = Default::default();
+        let state = Mutex::new(State { policy, failure, retired, leaving_bytes, earlier, unsent });
         let (changed, is_behind, is_short, is_stopping, damage, restored_files) =
             Default::default();
         let current = RwLock::new(Arc::new(version));
@@ -135,12 +138,46 @@ impl Tree {
         })
     }
 
+    /// Durably adds a commit, which every copy that is being sent then follows.
+    pub fn commit(&self, commit: Commit) -> Result<(), Fault> {
+        let mut state = self.state();
+        self.make_next(&mut state, |version| {
+            for (family, layer) in &commit.0 {
+                version.families[*family].add(layer.run.clone(), layer.growth)?;
+            }
+            manifest::save(&self.directory.path, version)
+        })?;
+        state.unsent.retain(|it| it.upgrade().inspect(|it| it.follow(&commit)).is_some());
+        Ok(())
+    }
+
+    /// Gives the current version, and what a copy of it has to send.
+    pub fn begin_copy(&self) -> (Arc<Version>, Arc<Unsent>) {
+        let (mut state, version) = (self.state(), self.current());
+        let unsent = Arc::new(Unsent::of(&version));
+        state.unsent.push(Arc::downgrade(&unsent));
+        (version, unsent)
+    }
+
+    /// Has compaction remove tables that no manifest has listed.
+    pub fn retire(&self, tables: impl Iterator<Item = Arc<Table>>) {
+        self.state().retired.extend(tables);
+        self.changed.notify_one();
+    }
+
     /// Makes the next version without saving it, which will do if it has the same tables.
     pub fn rearrange(
         &self,
         edit: impl FnOnce(&mut Version) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        let mut state = self.state();
+        self.make_next(&mut self.state(), edit)
+    }
+
+    fn make_next(
+        &self,
+        state: &mut State,
+        edit: impl FnOnce(&mut Version) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
         state.failure.clone().map_or(Ok(()), Err)?;
         let old = self.current();
         let mut new = Version::clone(&old);
@@ -178,6 +215,11 @@ impl State {
         run::bytes_of(&self.retired) + self.leaving_bytes
     }
 
+    /// For a caller that removes their files itself.
+    pub fn forget_retired(&mut self) {
+        self.retired.clear();
+    }
+
     /// New merges begin at once. Of those under way, the one with the least left goes first, so a long one holds up no other.
     pub fn next_task(&self, version: &Version) -> Option<Task> {
         if self.failure.is_some() {
@@ -207,7 +249,7 @@ impl State {
         longest.filter(|_| self.next_task(version).is_some()).unwrap_or(Backlog::Usual)
     }
 
-    /// About what merges would free, if they did not have to spare the snapshots' tables.
+    /// About what merges would free, if no snapshot and no copy kept any tables.
     pub fn kept_bytes(&self, version: &Version) -> u64 {
         let spared = self.spared_tables(version);
         let in_family = |family: &Family| {
@@ -216,18 +258,26 @@ impl State {
             held.min(family.bytes() - family.live_bytes())
         };
         match spared.is_empty() {
-            true => 0,
+            true => {
+                let unsent = self.unsent.iter().filter_map(Weak::upgrade);
+                let unsent = BTreeSet::from_iter(unsent.flat_map(|it| it.numbers()));
+                let kept = self.retired.iter().filter(|it| unsent.contains(&it.id.number));
+                kept.map(|table| table.bytes()).sum()
+            }
             false => self.retired_bytes() + version.families.iter().map(in_family).sum::<u64>(),
         }
     }
 
-    /// Merging a table that a snapshot holds frees nothing, and could double the store.
+    /// Merging a table that a snapshot holds frees nothing, and could double the store. So could merging a copy's base.
+    /// The commits that follow a base take no more than they do now, and dead rows lie below them.
     pub fn spared_tables(&self, version: &Version) -> BTreeSet<u64> {
         let mut numbers = BTreeSet::new();
         if run::bytes_of(&self.retired) > self.policy.max_pinned_bytes(version.live_bytes()) {
             for snapshot in self.earlier.iter().filter_map(Weak::upgrade) {
                 numbers.extend(snapshot.tables().map(|table| table.id.number));
             }
+            let unsent = self.unsent.iter().filter_map(Weak::upgrade);
+            numbers.extend(unsent.filter(|it| it.is_in_base()).flat_map(|it| it.numbers()));
         }
         numbers
     }

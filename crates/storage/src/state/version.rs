@@ -52,6 +52,20 @@ pub struct Merge<T = Arc<Table>> {
     pub from_hash: u64,
 }
 
+/// What a commit adds: layers, oldest first, each with its family.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Commit<T = Arc<Table>>(pub Vec<(usize, Layer<T>)>);
+
+impl Commit {
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|(_, layer)| layer.bytes()).sum()
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.0.iter().flat_map(|(_, layer)| &layer.run)
+    }
+}
+
 pub fn family_of(key: &[u8]) -> usize {
     let first = key.first().copied().unwrap_or_default();
     FAMILY_STARTS.iter().filter(|&&start| start <= first).count() - 1

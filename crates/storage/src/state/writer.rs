@@ -229,6 +229,11 @@ impl Draft {
         Ok(())
     }
 
+    /// Keeps the file, and leaves its sync to the caller.
+    pub fn complete_unsynced(mut self) -> io::Result<File> {
+        self.file.try_clone().inspect(|_| self.is_complete = true)
+    }
+
     /// Gives the file, opened for reading.
     pub fn complete(&mut self, rest: &[u8]) -> io::Result<File> {
         self.file.write_all(rest)?;

@@ -14,7 +14,7 @@ use lockstep_model::{
 
 use super::survey::{Goal, Group, Survey, is_sound};
 use crate::{
-    repair::digest_scan::weight_of,
+    repair::weight::weight_of,
     state::{SlotSums, layout},
 };
 
@@ -132,7 +132,7 @@ impl Attempt {
         })?;
         for (sibling, reply) in replies.into_iter().enumerate() {
             for (key, value) in reply.into_iter().flat_map(|it| it.rows).filter(|it| it.0 < end) {
-                rows.entry(key).or_default()[sibling] = value;
+                rows.entry(key).or_default()[sibling] = Some(value);
             }
         }
         for (key, values) in rows {

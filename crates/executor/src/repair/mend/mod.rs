@@ -12,14 +12,16 @@
 //! That fails if the siblings have written a lost row since, or have not stored it yet. They can then get further than this
 //! replica, so it looks for a donor too, and goes on making attempts until it has an offer.
 //!
-//! Invariant: a damaged store is changed only to make it add up to its checkpoint's hash, or once a donor has made an offer.
+//! Invariant: a damaged store is changed only to make it add up to its checkpoint's hash, or to make way for a donor's.
 
 mod attempt;
+mod lending;
 mod survey;
 
 use std::sync::Arc;
 
 pub use attempt::{Attempt, Progress};
+pub use lending::Lending;
 use lockstep_model::{
     NodeId, Pull, Time,
     message::{Rows, Sibling},
@@ -28,9 +30,6 @@ use lockstep_model::{
 pub use survey::Survey;
 
 use crate::{context::Context, job::Work};
-
-/// Under this ticket a sibling is asked for whatever rows it has stored, of any checkpoint.
-pub const ANY_CHECKPOINT: u64 = 0;
 
 pub struct Mending {
     /// With the time at which it ended.
@@ -138,13 +137,7 @@ impl Mending {
                 if pull.poll(now, &context.tuning.pull.state).is_some() {
                     for sibling in awaited {
                         let keys = attempt.wanted().expect("it asks only while rows are wanted");
-                        let want = Sibling::WantRows {
-                            ticket: ANY_CHECKPOINT,
-                            request: *request,
-                            from: keys.start,
-                            to: keys.end,
-                            have: Some(Vec::new()),
-                        };
+                        let want = Sibling::WantRows { request: *request, keys };
                         context.send(context.siblings()[sibling], want);
                     }
                 }

@@ -10,7 +10,7 @@ use lockstep_model::{
 
 use crate::{
     checkpoint::{self, Label},
-    repair::digest_scan::weight_of,
+    repair::weight::weight_of,
     state::{SlotSums, checksum, layout},
 };
 
@@ -128,7 +128,7 @@ pub(super) fn is_sound(key: &[u8], value: &[u8]) -> bool {
     } else {
         let is_fragment =
             key.starts_with(layout::FRAGMENTS) && key.len() == layout::fragment_key(0).len();
-        is_fragment || key == layout::SUMMARY
+        is_fragment || key == layout::SUMMARY || key == layout::MARK
     }
 }
 

@@ -10,7 +10,7 @@ use lockstep_model::{
 
 use super::*;
 use crate::{
-    checkpoint::tests::Disk, context::default_tuning, read_slot, repair::weight_replaced,
+    checkpoint::tests::Disk, context::default_tuning, read_slot, repair::weight::weight_of,
     row_order, state::LoadGroup,
 };
 
@@ -163,15 +163,14 @@ impl Story {
     }
 
     fn check_store(&mut self, map: &Map) {
-        let (mut keys, mut pack) = (Vec::new(), None::<Vec<u8>>);
-        let mut list = |key: &[u8], _: &[u8]| {
-            keys.push((key.into(), None));
+        let (mut weight, mut pack) = (StateHash::default(), None::<Vec<u8>>);
+        let mut list = |key: &[u8], value: &[u8]| {
+            weight += weight_of(key, value, &self.settings.hash_key);
             assert!(pack.as_ref().is_none_or(|it| !key.starts_with(it)), "a tag has both forms");
             pack = layout::user_key(key).unwrap().is_empty().then(|| key.to_vec());
             true
         };
         self.store.scan(&[], layout::RECEIPTS, &mut list).unwrap();
-        let weight = weight_replaced(&keys, &*self.store, &self.settings.hash_key).unwrap();
         assert_eq!(weight, self.hash_of(map.iter()));
 
         for slot in TAGS.map(|tag| Slot::of_tag(tag.as_bytes())) {

@@ -423,11 +423,6 @@ impl Records {
         count
     }
 
-    /// See [`Pages::quartiles`].
-    pub fn quartiles(&self) -> [LogTime; 3] {
-        self.pages.quartiles()
-    }
-
     /// The chunks to store and to delete, in key order.
     pub fn take_changes(&mut self) -> Vec<Change> {
         self.pages.take_changes()

@@ -546,13 +546,6 @@ impl Pages {
                 (self.durable.saturating_sub(1), self.taken.saturating_sub(1));
         }
     }
-
-    /// The times that divide the pages into four runs of about equal length.
-    pub fn quartiles(&self) -> [LogTime; 3] {
-        let mut times = self.by_place.keys().step_by(self.by_place.len() / 4 + 1).skip(1);
-        let last = self.by_place.keys().next_back();
-        [(); 3].map(|()| times.next().or(last).map(|place| place.until).unwrap_or_default())
-    }
 }
 
 #[inline]
