@@ -2,7 +2,7 @@
 """Times the state transfers of an empty replica and of a stale one, under 2,000 trades/s.
 
 One partition has 200 items of 250 B for each player. Each replica has one core and 20 KiB of memory
-a player, and all share the disk of TMPDIR. The default size takes 45 GB there, and six cores.
+a player, and all nodes share the disk of TMPDIR. It takes 45 GB there, and six cores.
 The stale replica has the store with which the run began. A transfer ignores how old that is.
 Use `unshare --net`, as root, for `--link-mb`.
 """
@@ -111,6 +111,7 @@ def main() -> None:
     parser.add_argument("--cases", default="empty,stale", help="in this order (%(default)s)")
     parser.add_argument("--seconds", type=int, default=100, help="of load for each (%(default)s)")
     parser.add_argument("--link-mb", type=int, help="MB/s between the siblings")
+    parser.add_argument("--logs", help="a folder on another disk, for the sequencers")
     options = parser.parse_args()
     cases = options.cases.split(",")
     if options.link_mb:
@@ -118,6 +119,11 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
         cluster = Cluster(options.program.resolve(), Path(folder), options.players, stack)
         cluster.fill()
+        if options.logs:
+            logs = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.logs)))
+            for name in NAMES[:3]:
+                shutil.move(cluster.folder / name, logs)
+                (cluster.folder / name).symlink_to(logs / name)
         os.sched_setaffinity(0, CORES[3:])
         for name in NAMES:
             cluster.start(name)
