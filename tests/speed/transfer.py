@@ -4,6 +4,7 @@
 One partition has 200 items of 250 B for each player. Each replica has one core and 20 KiB of memory
 a player, and all nodes share the disk of TMPDIR. It takes 45 GB there, and six cores.
 The stale replica has the store with which the run began. A transfer ignores how old that is.
+The final check then takes several minutes.
 Use `unshare --net`, as root, for `--link-mb`.
 """
 
@@ -146,15 +147,16 @@ def main() -> None:
             cluster.start(VICTIM)
             has_served = cluster.await_status(VICTIM, "transfer_finished", options.seconds)
             served = time.monotonic()
+            verdict = "serves" if has_served else "does not serve"
+            print(f"{case}: {verdict} after {served - began:.1f} s", flush=True)
             cluster.await_status(VICTIM, "restartable", zero + first + options.seconds - served)
-            spans.append((case, has_served, began, served, time.monotonic()))
+            spans.append((case, began, served, time.monotonic()))
         report = json.loads(bench.communicate()[0])
         trades = report["classes"]["trade"]
         p99s = [second["p99_ms"] for second in trades["per_second"]]
         print(f"calm: the median second's p99 is {median(p99s[:CALM_S]):.1f} ms")
-        for case, has_served, began, served, proven in spans:
-            verdict = "serves" if has_served else "does not serve"
-            print(f"{case}: {verdict} after {served - began:.1f} s, proof {proven - served:.0f} s")
+        for case, began, served, proven in spans:
+            print(f"{case}: proven {proven - served:.0f} s later, or still not at its end")
             for phase, start, end in [("fetch", began, served), ("proof", served, proven)]:
                 some = p99s[int(start - zero) : ceil(end - zero)] or [0]
                 used = (it.between(start, end)[1] for it in cluster.machines.values())

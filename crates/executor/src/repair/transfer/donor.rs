@@ -29,7 +29,7 @@ use crate::{checkpoint, context::Context, job::Work};
 const BYTES_PER_JOB: usize = 1 << 20;
 /// A donor that is further behind its pace does not make up for that.
 const MAX_PACE_LAG: Duration = Duration::from_millis(20);
-/// The end is near once what is outstanding is the second of these parts of what has been stored, or the first and within a window.
+/// The end is near once all has been read, or what is outstanding is the second of these parts of what has been stored, or the first and within a window.
 const NEAR_END_DIVISORS: [u64; 2] = [4, 64];
 
 #[derive(Default)]
@@ -72,7 +72,7 @@ enum Stage {
     Following,
     /// What has been begun is sent to its end, and then a new base.
     Outrun,
-    /// Nearly all has been stored, and one more checkpoint would shorten the replay. It may not fit on the disk, so it has a deadline.
+    /// Nearly all has been sent, and one more checkpoint would shorten the replay. It may not fit on the disk, so it has a deadline.
     AwaitingCheckpoint {
         is_taken: bool,
         until: Time,
@@ -319,7 +319,8 @@ impl Copy {
         }
         let outstanding = self.left_bytes + self.sent.iter().map(|it| it.len() as u64).sum::<u64>();
         let [large, small] = NEAR_END_DIVISORS.map(|it| self.stored_bytes / it);
-        if self.stage == Stage::Following && outstanding <= large.min(window_bytes).max(small) {
+        let is_near_end = self.is_level || outstanding <= large.min(window_bytes).max(small);
+        if self.stage == Stage::Following && is_near_end {
             let until = context.now + context.tuning.pull.donor_timeout / 2;
             self.stage = Stage::AwaitingCheckpoint { is_taken: false, until };
         }
