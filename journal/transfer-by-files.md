@@ -16,7 +16,9 @@ Rows were compared by digests, in rounds. But a trade changes its item's key, so
 | empty | 6.1 s, for 1,511 MiB | 15; 26; 20 ms | 11 s |
 | stale | 6.6 s | 15; 21; 20 ms | 14 s |
 
-The first two runs at full size gave nothing: their final checks outlasted a limit of 450 s, and the script printed only at its end.
+At full size, with `--logs /dev/shm --seconds 62 --link-mb 300`, on a quiet machine, in one run: the empty replica served after **43.2 s** and the stale one after **44.6 s**, for 12.5 GB at the link's rate.
+`status` showed no refusal in any sample, taken every 5 s. The stale store was the one with which the run began, and the donors had few dead rows. The run was stopped before its final check, which takes minutes, so it has no p99.
+The proof was a fifth done after 17 s. Two earlier runs gave nothing: they outlasted a limit of 450 s, and the script printed only at its end.
 
 ## Choices
 
@@ -33,4 +35,5 @@ The first two runs at full size gave nothing: their final checks outlasted a lim
 
 - *Following ends by itself.* With syncs of 0.3 s the recipient always had one more commit to store, and never finished. Small commits are now joined, files are synced side by side, and the donor stops following once little is outstanding.
 - *That rule can replace "all has been read".* A tiny store on a slow disk then followed for over a minute. Either now ends it.
-- *Commits are the cheapest way to the present.* After a burst, a store of 6 MB had 44 MB of them. The donor now sends one new base when that is smaller. In `kept_copy_replays_slowly` this is marginal, since that base has up to 16 MB of dead rows: it served after 21 s in one run, and missed the 25 s in another.
+- *Commits are the cheapest way to the present.* After a burst, a store of 6 MB had 44 MB of them. The donor now sends one new base when that is smaller. In `kept_copy_replays_slowly` this is marginal, since that base has up to 16 MB of dead rows: it served after 21 and 22 s in two runs, and missed the 25 s in one of an earlier draft.
+- *A second base is always worth a try.* Under a lasting load it only doubles the time before the replay. It is now sent only if the first is half done when the commits outrun it.

@@ -5,7 +5,7 @@
 //!
 //! Unsent tables keep their room on the donor's disk. That shrinks from the start if the link is quicker than the
 //! checkpoints. If they *outrun* it, so that a new base would be smaller than they are, the donor leaves them out and sends
-//! one. That ends a transfer after a burst. If it happens again, the recipient must replay from an
+//! one. That ends a transfer after a burst. If it happens again, or in the first half of the base, the recipient must replay from an
 //! [archive](crate::repair::archive), since slices can be far smaller than what they write.
 
 use std::{
@@ -314,7 +314,8 @@ impl Copy {
             context.counters.count(Event::TransferOutrun);
             outgoing.skip_commits();
             let was_outrun = std::mem::replace(&mut self.was_outrun, true);
-            self.stage = if was_outrun { Stage::Finishing } else { Stage::Outrun };
+            let is_early = outgoing.unread_bytes() > self.stored_bytes.max(window_bytes);
+            self.stage = if was_outrun || is_early { Stage::Finishing } else { Stage::Outrun };
             self.is_level = false;
         }
         let outstanding = self.left_bytes + self.sent.iter().map(|it| it.len() as u64).sum::<u64>();
