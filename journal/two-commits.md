@@ -88,6 +88,8 @@ With `--noise quiet --partitions 60 --rate 400000 --thin 40`, the p99 of the sec
 The elections were over within 45 ms, and the rest was spent on missing parts. Each epoch showed a gap in another lane, each gap had its own grace period, and a third of the requests went to a dead machine.
 Now all lanes' gaps are pulled at once, and the first request goes to all three members. A new epoch leader also makes itself known before its first commit, which shows only on long links.
 
+With syncs of 50 ms, in turn with the program before on a busy host, the median was 181 and 165 ms against 180 and 169. A lost epoch leader still costs one election.
+
 Still open: on the real fleet a zone's loss cost 114 ms, but **its return refused 47,000 trades.** Eight lanes had an election within 0.6 s, since their live leaders went silent while they served the returning nodes.
 
 ## Regions
@@ -99,6 +101,6 @@ and the epoch's commit in the callers' zone after the next. [`regions.rs`](../cr
 |---|---|---|
 | the rig, before | 79; not measured apart from the fault | |
 | the rig, now | 47; 55 to 64 | 317, 349. Its clients stay in the lost zone, which adds 30 ms |
-| 18 real processes at 3,000/s, on four busy cores | 45; 46 to 102 by second | 297, and nothing failed |
+| 18 real processes at 3,000/s, on four busy cores | 42 to 50; 46 to 128 by second | 297, 397, 301, and nothing failed |
 
 That loss takes 110 ms for the lanes' elections, of which 30 are the pre-vote. The new leaders then share a zone with the epoch leader, so their first trades take two round trips until it has moved.
