@@ -7,6 +7,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [ordering](ordering.md) | lanes and an epoch log; log time; where a request id lives |
 | [the configuration](configuration.md) | one numbered value in the epoch log; restating it; formats that can gain variants |
 | [eras](eras.md) | changing the number of lanes, by closing the logs and restarting on the same stores |
+| [rebalancing](rebalancing.md) | an overloaded partition sheds slots by itself; measuring demand; a bound on what one token can cause |
 | [moves](moves.md) | slots that move as row sets; equal pages without a lock; partitions that join and retire |
 | [time and rolls](time-and-rolls.md) | one rule for a majority of wall clocks, and seeds from request ids |
 | [ranges](ranges.md) | pages of a prefix; what a shared loan must hold; deleted rows at the front |

@@ -24,6 +24,8 @@ def expect(row, what, got, *wanted):
 
 
 class Shop(Tuned):
+    rebalances = True
+
     def __init__(self, settings={}, **shape):
         super().__init__(dict(settings), **shape)
         assert word(self.until("PUT", "/v1/modules/script", SCRIPT)) == "committed"

@@ -138,11 +138,17 @@ impl Client {
             let last = within(CHANGE_TIMEOUT, stub.measure_slots(api::MeasureSlotsRequest {}))
                 .await
                 .ok()?;
-            let written =
-                zip(first.written_rows, last.written_rows).map(|(a, b)| b.saturating_sub(a));
-            let of_slot =
-                |(bytes, rows)| SlotUse { bytes, writes_per_s: (rows as f64 / seconds) as u64 };
-            Some((partition, Vec::from_iter(zip(last.stored_bytes, written).map(of_slot))))
+            let rates = |first: Vec<u64>, last: Vec<u64>| {
+                zip(first, last).map(|(a, b)| (b.saturating_sub(a) as f64 / seconds) as u64)
+            };
+            let rates =
+                zip(rates(first.written_rows, last.written_rows), rates(first.demand, last.demand));
+            let of_slot = |(bytes, (writes_per_s, demand_per_s))| SlotUse {
+                bytes,
+                writes_per_s,
+                demand_per_s,
+            };
+            Some((partition, Vec::from_iter(zip(last.stored_bytes, rates).map(of_slot))))
         };
         let mut by_slot = vec![Vec::new(); Slot::COUNT.into()];
         for (partition, uses) in self.nodes.ask_all(ask).await.into_iter().flatten() {
@@ -158,6 +164,7 @@ impl Client {
         let of_slot = |uses: &Vec<_>| SlotUse {
             bytes: median(uses, |it| it.bytes),
             writes_per_s: median(uses, |it| it.writes_per_s),
+            demand_per_s: median(uses, |it| it.demand_per_s),
         };
         by_slot.iter().map(of_slot).collect()
     }

@@ -174,6 +174,7 @@ pub(crate) enum Product {
 pub(crate) struct Measurement {
     pub room: u64,
     pub lasting_room: u64,
+    pub stored_bytes: u64,
     pub margin: Margin,
     pub overdraft: u64,
     /// Whether snapshots have taken most of the room.
@@ -192,6 +193,7 @@ impl Measurement {
         Ok(Measurement {
             room,
             lasting_room,
+            stored_bytes: store.stored_bytes()?,
             margin,
             overdraft,
             is_pinned,

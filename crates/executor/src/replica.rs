@@ -353,6 +353,7 @@ impl Replica {
     pub fn turn_took(&mut self, took: Duration) {
         if let Phase::Running(running) = &mut self.phase {
             running.pace_meter.turn_took(took);
+            running.load_meter.window.busy += took;
         }
     }
 
@@ -403,11 +404,13 @@ impl Replica {
         Some((epoch, running.branch_for_readers(), config))
     }
 
-    /// By slot: about how many rows have been written since the checkpoint was restored.
-    pub fn slot_writes(&mut self) -> Option<Vec<u64>> {
+    /// By slot: about how many rows have been written since the checkpoint was restored, and how much work has been asked for.
+    pub fn slot_loads(&mut self) -> Option<[Vec<u64>; 2]> {
         let Phase::Running(running) = &mut self.phase else { return None };
         let is_serving = running.impediment(self.context.now).is_none();
-        is_serving.then(|| running.scheduler.state_mut().cache.hashes.slot_sums().writes())
+        let writes = running.scheduler.state_mut().cache.hashes.slot_sums().writes();
+        let demand = running.scheduler.slot_work().by_slot[..writes.len()].to_vec();
+        is_serving.then_some([writes, demand])
     }
 
     /// The newest epoch that has a hash, and that hash.

@@ -457,7 +457,10 @@ impl Cluster {
                 Relayed::Reads { .. } | Relayed::Rows { .. } => {
                     unreachable!("all reads are logged")
                 }
-                Relayed::Suspect | Relayed::WantSeed(_) | Relayed::Seed(..) => {
+                Relayed::Suspect
+                | Relayed::Refused { .. }
+                | Relayed::WantSeed(_)
+                | Relayed::Seed(..) => {
                     unreachable!("only sequencers send that")
                 }
             },

@@ -1,6 +1,6 @@
 //! Moves: how slots pass from one partition, the *source*, to another, the *target*, while they are in use.
 //!
-//! An operator only adds a [`Move`] to the [`Config`], or cancels one. The cluster does the rest:
+//! An operator, or a leader that [rebalances](crate::balance), only adds a [`Move`] to the [`Config`], or cancels one. The cluster does the rest:
 //!
 //! 1. **Copy.** The source goes on serving the slots, and notes what is written to them. In each *step* it sends
 //!    the target one *page*: those notes, the next rows, receipts and records, and the slots' hash.

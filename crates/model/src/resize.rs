@@ -7,13 +7,12 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    iter::from_fn,
 };
 
 use crate::{
-    Config, PartitionId, Slot,
+    Config, PartitionId, Settings, Slot,
     moves::{Cause, MAX_MOVES, MAX_MOVES_PER_PARTITION, MAX_PAGE_BYTES, MoveId, Phase},
-    slot_weights::Weight,
+    slot_weights::{Weight, heavy_slots},
     standby::Stage,
 };
 
@@ -59,6 +58,37 @@ pub enum Step {
 }
 
 impl Goal {
+    /// The shape that the cluster will have once its moves have ended.
+    pub fn present(config: &Config) -> Goal {
+        let mut owners =
+            Vec::from_iter(Slot::all().map(|slot| config.placement.partition_of_slot(slot)));
+        for copying in config.moves.active.iter().filter(|it| it.phase == Phase::Copying) {
+            copying.slots.iter().for_each(|slot| owners[usize::from(slot.0)] = copying.target);
+        }
+        Goal { partitions: config.placement.topology().partitions, owners }
+    }
+
+    pub fn owner(&self, slot: Slot) -> PartitionId {
+        self.owners[usize::from(slot.0)]
+    }
+
+    /// Gives each target about so much of the weight of these slots, which are the source's.
+    pub fn shed(
+        &mut self,
+        source: PartitionId,
+        slots: &[(Slot, u64)],
+        gains: &BTreeMap<PartitionId, u64>,
+    ) {
+        let mut excess = vec![0; self.partitions.into()];
+        gains.iter().for_each(|(it, &gain)| excess[it.index()] = -i128::from(gain));
+        excess[source.index()] = gains.values().sum::<u64>().into();
+        let mut shared = Vec::from_iter(gains.keys().chain([&source]).map(|it| it.index()));
+        shared.sort_unstable();
+        let mut slots = slots.to_vec();
+        slots.sort_by_key(|it| Reverse(it.1));
+        level(&mut self.owners, slots.into_iter(), &shared, &mut excess);
+    }
+
     /// Gives each partition an equal share of the weight, and moves little.
     /// A slot that is worth a whole share gets a partition of its own, and so does each of `isolated`, of which
     /// there must be fewer than partitions.
@@ -69,11 +99,7 @@ impl Goal {
         isolated: &BTreeSet<Slot>,
     ) -> Goal {
         let weight = |slot| weights(slot).iter().sum::<u64>();
-        let mut owners =
-            Vec::from_iter(Slot::all().map(|slot| config.placement.partition_of_slot(slot)));
-        for copying in config.moves.active.iter().filter(|it| it.phase == Phase::Copying) {
-            copying.slots.iter().for_each(|slot| owners[usize::from(slot.0)] = copying.target);
-        }
+        let mut owners = Goal::present(config).owners;
         // By partition: its weight, and later what it has beyond its share.
         let mut excess = vec![0; partitions.max(config.topology().partitions).into()];
         Slot::all()
@@ -105,8 +131,8 @@ impl Goal {
             excess[partition] -= total / count + i128::from(place < total % count);
         }
 
-        let lightest = Slot::all().map(weight).min();
-        let heavy = Vec::from_iter(from_fn(|| movable.next_if(|&it| Some(weight(it)) > lightest)));
+        let outstanding = heavy_slots(&weights);
+        let (heavy, light): (Vec<_>, Vec<_>) = movable.partition(|it| outstanding.contains(it));
         let mut placed = Vec::from_iter(
             heavy.iter().map(|&it| (weights(it), owners[usize::from(it.0)].index())),
         );
@@ -118,19 +144,7 @@ impl Goal {
             *owner = PartitionId(target as u16);
         }
 
-        let mut target = shared[0];
-        for slot in movable {
-            let (owner, weight) = (&mut owners[usize::from(slot.0)], i128::from(weight(slot)));
-            if 2 * excess[target] + weight > 0 {
-                target = shared.iter().copied().min_by_key(|&it| excess[it]).unwrap_or(target);
-            }
-            let is_evener = excess[owner.index()] > (excess[target] + weight).max(weight / 2);
-            if is_evener || shared.binary_search(&owner.index()).is_err() {
-                excess[owner.index()] -= weight;
-                excess[target] += weight;
-                *owner = PartitionId(target as u16);
-            }
-        }
+        level(&mut owners, light.into_iter().map(|it| (it, weight(it))), &shared, &mut excess);
         Goal { partitions, owners }
     }
 
@@ -144,6 +158,28 @@ impl Goal {
             }
         }
         left
+    }
+}
+
+/// Gives each slot in turn to a partition of `shared` that is short of its share, if that is evener.
+fn level(
+    owners: &mut [PartitionId],
+    slots: impl Iterator<Item = (Slot, u64)>,
+    shared: &[usize],
+    excess: &mut [i128],
+) {
+    let mut target = shared[0];
+    for (slot, weight) in slots {
+        let (owner, weight) = (&mut owners[usize::from(slot.0)], i128::from(weight));
+        if 2 * excess[target] + weight > 0 {
+            target = shared.iter().copied().min_by_key(|&it| excess[it]).unwrap_or(target);
+        }
+        let is_evener = excess[owner.index()] > (excess[target] + weight).max(weight / 2);
+        if is_evener || shared.binary_search(&owner.index()).is_err() {
+            excess[owner.index()] -= weight;
+            excess[target] += weight;
+            *owner = PartitionId(target as u16);
+        }
     }
 }
 
@@ -177,6 +213,15 @@ fn spread(slots: &mut [(Weight, usize)], shared: &[usize], partitions: usize) {
 impl Default for Pace {
     fn default() -> Pace {
         Pace { slots_per_move: 512, moves_per_partition: 1, page_bytes: MAX_PAGE_BYTES }
+    }
+}
+
+impl Pace {
+    /// Pages shrink with the simulator's limits, and with its share of memory for the row sets that carry them.
+    pub fn under(settings: &Settings) -> Pace {
+        let by_limits = (MAX_PAGE_BYTES / settings.limit_divisor as usize).max(512);
+        let page_bytes = by_limits.min((settings.memory.sent_log_bytes / 2).max(16 << 10));
+        Pace { page_bytes, ..Pace::default() }
     }
 }
 

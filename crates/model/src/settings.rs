@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::{Genesis, HashKey, LogTime, Memory, Zone};
+use crate::{Genesis, HashKey, LogTime, Memory, Zone, balance::Balancing};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -30,6 +30,8 @@ pub struct Settings {
     /// The operator's word that no sequencer ever starts on an old copy of its disk. A sequencer
     /// whose log is intact then votes without asking recovery peers.
     pub disks_never_restored: bool,
+    /// Unset if an operator has turned rebalancing off.
+    pub balancing: Option<Balancing>,
 
     /// The longest time between two checkpoints.
     pub checkpoint_interval: Duration,
@@ -69,6 +71,7 @@ impl Default for Settings {
             report_interval: Duration::from_millis(100),
             limit_divisor: 1,
             disks_never_restored: false,
+            balancing: Some(Balancing::default()),
             checkpoint_interval: Duration::from_secs(10),
             replay_epochs: 4000,
             change_log_retention: Duration::from_secs(24 * 3600),

@@ -165,6 +165,11 @@ pub trait StateStore: View {
         self.room()
     }
 
+    /// About how much of the disk its rows take.
+    fn stored_bytes(&self) -> Result<u64, Fault> {
+        Ok(0)
+    }
+
     /// Whether [snapshots](StateStore::snapshot) keep so much that compaction has to leave their rows alone.
     fn is_pinned(&self) -> bool {
         false

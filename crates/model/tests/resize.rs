@@ -77,12 +77,16 @@ fn a_plan_evens_out_both_size_and_load_and_a_second_moves_nothing() {
     let mut config = cluster(2);
     let mut uses =
         Vec::from_iter(Slot::all().map(|it| fingerprint(&it.0.to_le_bytes())).map(|noise| {
-            SlotUse { bytes: 500_000 + noise % 1_000_000, writes_per_s: noise >> 61 }
+            SlotUse {
+                bytes: 500_000 + noise % 1_000_000,
+                writes_per_s: noise >> 61,
+                demand_per_s: 0,
+            }
         }));
     for at in (0..16).step_by(2) {
         (uses[at].bytes, uses[100 + at].writes_per_s) = (1 << 30, 9000);
     }
-    let weights = weights(&uses);
+    let weights = weights(&uses, &config.placement);
     let plan = |config: &Config| Goal::even(config, 4, |it| weights[usize::from(it.0)], &[].into());
     let goal = plan(&config);
     for measure in [|it: &SlotUse| it.bytes, |it: &SlotUse| it.writes_per_s] {
@@ -92,6 +96,19 @@ fn a_plan_evens_out_both_size_and_load_and_a_second_moves_nothing() {
     }
     drive(&mut config, goal, 1000);
     assert!(plan(&config).left(&config).is_empty());
+}
+
+#[test]
+fn a_busy_partition_gives_slots_away_though_none_of_them_stands_out() {
+    let mut config = cluster(4);
+    let demand = |slot: Slot| if slot.0.is_multiple_of(4) { 10 } else { 1 };
+    let uses = Slot::all().map(|it| SlotUse { demand_per_s: demand(it), ..SlotUse::default() });
+    let weights = weights(&Vec::from_iter(uses), &config.placement);
+    let goal = Goal::even(&config, 4, |it| weights[usize::from(it.0)], &[].into());
+    drive(&mut config, goal, 1000);
+    let mut loads = [0; 4];
+    Slot::all().for_each(|it| loads[config.placement.partition_of_slot(it).index()] += demand(it));
+    assert!(loads.iter().all(|&it| 5 * it < 2 * loads.iter().sum::<u64>()), "{loads:?}");
 }
 
 #[test]

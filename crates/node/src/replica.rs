@@ -215,10 +215,10 @@ fn run_core(
                     unreachable!("only sequencers are asked")
                 }
                 Command::MeasureSlots(reply) => {
-                    let (Some(written_rows), tables) = (core.slot_writes(), tables.clone()) else {
+                    let (Some(loads), tables) = (core.slot_loads(), tables.clone()) else {
                         continue;
                     };
-                    measures.run(vec![(tables, written_rows, reply)]);
+                    measures.run(vec![(tables, loads, reply)]);
                 }
                 Command::Evidence(reply) => {
                     _ = reply
@@ -275,13 +275,17 @@ fn run_core(
 }
 
 fn measure_slots(
-    (tables, written_rows, reply): (Arc<TableStore>, Vec<u64>, oneshot::Sender<SlotMeasures>),
+    (tables, [written_rows, demand], reply): (
+        Arc<TableStore>,
+        [Vec<u64>; 2],
+        oneshot::Sender<SlotMeasures>,
+    ),
 ) -> Result<(), Fault> {
     let mut stored_bytes = vec![0; written_rows.len()];
     tables.each_block(|key, bytes| {
         slot_of_entry(key).inspect(|slot| stored_bytes[usize::from(slot.0)] += u64::from(bytes));
     })?;
-    _ = reply.send(SlotMeasures { stored_bytes, written_rows });
+    _ = reply.send(SlotMeasures { stored_bytes, written_rows, demand });
     Ok(())
 }
 

@@ -69,6 +69,8 @@ pub struct Overrides {
     pub change_log_mb: Option<u64>,
     /// See [`Settings::disks_never_restored`].
     pub disks_never_restored: Option<bool>,
+    /// Whether slots move away from an overloaded partition without an operator. By default they do.
+    pub rebalance: Option<bool>,
     /// For experiments: an artificial one-way delay on every link between two nodes.
     pub link_delay_us: Option<u64>,
     /// For experiments: a further one on every link between two zones.
@@ -370,6 +372,7 @@ impl ClusterFile {
             disks_never_restored: overrides
                 .disks_never_restored
                 .unwrap_or(default.disks_never_restored),
+            balancing: default.balancing.filter(|_| overrides.rebalance != Some(false)),
             memory: overrides.replica_memory(self.most_partitions()),
             ..default
         }

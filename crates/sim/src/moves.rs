@@ -9,7 +9,7 @@ use lockstep_model::{
     Blob, Config, Epoch, NodeId, PartitionId, Slot, SlotSet, Zone,
     log::EpochRecord,
     message::Watermark,
-    moves::{Cause, MAX_PAGE_BYTES, Move, MoveId, Phase},
+    moves::{Cause, Move, MoveId, Phase},
     resize::{Goal, Mover, Pace, Step},
     slice::LoanId,
 };
@@ -73,11 +73,8 @@ impl World {
         self.edit_config(via, |next| _ = next.begin_move(slots, target, page_bytes));
     }
 
-    /// Pages shrink with a seed's limits, and with its share of memory for the row sets that carry them.
     fn max_page_bytes(&self) -> usize {
-        let settings = &self.scenario.settings;
-        let by_limits = (MAX_PAGE_BYTES / settings.limit_divisor as usize).max(512);
-        by_limits.min((settings.memory.sent_log_bytes / 2).max(16 << 10))
+        Pace::under(&self.scenario.settings).page_bytes
     }
 
     fn edit_config(&mut self, via: NodeId, edit: impl FnOnce(&mut Config)) {
@@ -133,8 +130,23 @@ impl World {
         }
     }
 
+    /// An operator takes the turn, after which the epoch leader must begin no move.
+    fn end_rebalancing(&mut self) {
+        if self.scenario.settings.balancing.is_some() {
+            self.demand("an operator has the turn", |world| {
+                let has_turn = world.config().moves.operator.is_some();
+                let via = world.scenario.topology.sequencers().next().expect("there is one");
+                if !has_turn {
+                    world.edit_config(via, |next| next.moves.operator = Some((1, 1)));
+                }
+                has_turn
+            });
+        }
+    }
+
     /// From wherever random resizes have left it, the cluster must be able to grow to all its machines.
     pub(crate) fn demand_full_size(&mut self) {
+        self.end_rebalancing();
         let (topology, pace) = (
             self.scenario.topology,
             Pace { slots_per_move: Slot::COUNT.into(), moves_per_partition: 4, ..Pace::default() },

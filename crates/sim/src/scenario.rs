@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use enum_map::EnumMap;
 use lockstep_model::{
-    Config, HashKey, LaneId, Memory, Placement, Settings, Topology, Zone, message::Message,
+    Config, HashKey, LaneId, Memory, Placement, Settings, Topology, Zone, balance::Balancing,
+    message::Message,
 };
 
 use crate::{Costs, Incident, MS, Micros, SECOND, dice::Dice, service, workload::Kind};
@@ -227,6 +228,12 @@ impl Scenario {
             drains_beside_dead_peer: seed % 61 == 7,
             overhear: |_| {},
         };
+        // Any partition with more work than another then counts as overloaded.
+        if seed % 11 == 7 && !owes_service {
+            let window = 2 * scenario.settings.report_interval;
+            scenario.settings.balancing =
+                Some(Balancing { window, windows: 2, busy_percent: 0, work_per_sample: 1 });
+        }
         // Followers trail only while they have no callers of their own.
         if scenario.sends_to_leaders {
             scenario.kinds[Kind::BlindWrite] = 30 * scenario.kinds.values().sum::<u64>();
@@ -276,6 +283,8 @@ impl Scenario {
             settings: Settings {
                 checkpoint_interval: Duration::from_millis(200),
                 replay_epochs: 100,
+                // A story chooses its keys by their partitions.
+                balancing: None,
                 ..Settings::default()
             },
             roomy_zone: None,
@@ -355,6 +364,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
         report_interval: Duration::from_millis(dice.pick(&[100, 100, 50])),
         limit_divisor: dice.pick(&[1, 1, 16, 256, 4096]),
         disks_never_restored: false,
+        balancing: None,
         checkpoint_interval,
         replay_epochs,
         change_log_retention: Settings::default().change_log_retention,

@@ -58,6 +58,7 @@ const MAX_FEED_GRACE: Duration = Duration::from_secs(3600);
 Prints its plan, moves slots until every partition has an equal share of size and load, and returns.
 Transactions go on meanwhile. To change the lanes, every node restarts by itself, and transactions
 wait for a few seconds. If the command is killed, run it again to resume.
+An overloaded partition needs no resize while others have room: the cluster rebalances by itself.
 
 With --dir it resizes a cluster of `lockstep up`, which starts and stops the nodes. Otherwise it waits
 for you to run `lockstep join` on each new machine, and says which machines you may stop.

@@ -7,7 +7,7 @@ use lockstep_client::Client;
 use lockstep_model::{
     Config, Slot,
     resize::Goal,
-    slot_weights::{SlotUse, weights},
+    slot_weights::{SlotUse, heavy_slots, weights},
 };
 
 use super::{STATUS_TIMEOUT, room::Demand};
@@ -27,7 +27,7 @@ pub async fn make(
         "--isolate must leave a partition for the other slots"
     );
     let uses = client.slot_uses(&config.placement, MEASURING_PERIOD).await;
-    let weights = weights(&uses);
+    let weights = weights(&uses, &config.placement);
     let goal = Goal::even(config, partitions, |slot| weights[usize::from(slot.0)], &isolated);
 
     let (left, from) = (goal.left(config), config.placement.topology().partitions);
@@ -41,11 +41,10 @@ pub async fn make(
     });
 
     let weight = |slot: Slot| weights[usize::from(slot.0)].iter().sum::<u64>();
-    let lightest = Slot::all().map(weight).min();
-    let mut heavy = Vec::from_iter(Slot::all().filter(|&slot| Some(weight(slot)) > lightest));
+    let mut heavy = Vec::from_iter(heavy_slots(|slot| weights[usize::from(slot.0)]));
     heavy.sort_by_key(|&slot| Reverse(weight(slot)));
     let heavy = heavy.into_iter().map(|slot @ Slot(number)| {
-        let (SlotUse { bytes, writes_per_s }, owner) = (uses[usize::from(number)], goal.owners[usize::from(number)]);
+        let (SlotUse { bytes, writes_per_s, .. }, owner) = (uses[usize::from(number)], goal.owners[usize::from(number)]);
         let verb = if owner == config.placement.partition_of_slot(slot) { "stays on" } else { "goes to" };
         let others = goal.owners.iter().filter(|&&it| it == owner).count() - 1;
         format!(

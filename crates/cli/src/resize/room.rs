@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use lockstep_client::{NodeReport, api::node::Group};
-use lockstep_model::{Config, PartitionId, Slot, moves::Move, resize::Goal, slot_weights::SlotUse};
+use lockstep_model::{
+    Config, PartitionId, Slot, balance::RESERVE_BYTES, moves::Move, resize::Goal,
+    slot_weights::SlotUse,
+};
 
 /// A target keeps this part of its disk for its callers' writes.
 const RESERVE_DIVISOR: u64 = 16;
-const MAX_RESERVE_BYTES: u64 = 256 << 20;
 
 /// What a plan asks of the disks.
 pub struct Demand {
@@ -65,7 +67,7 @@ fn check(
         let counter = |name| status.as_ref().ok()?.counters.get(name).copied();
         let Some(room) = counter("disk_room_bytes") else { continue };
         let reserve =
-            (counter("disk_size_bytes").unwrap_or(0) / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
+            (counter("disk_size_bytes").unwrap_or(0) / RESERVE_DIVISOR).min(RESERVE_BYTES);
         ensure!(
             room >= needed(reserve),
             "{} has room for {} MB of rows, and needs {} MB to take more slots. Give it a larger \

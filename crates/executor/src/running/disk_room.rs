@@ -50,6 +50,7 @@ pub(super) struct DiskRoom {
     pub bytes: u64,
     /// What it could take after all compactions.
     lasting_bytes: u64,
+    pub stored_bytes: u64,
     is_full: bool,
     pub is_pinned: bool,
     pub wants_clearing: bool,
@@ -70,6 +71,7 @@ impl DiskRoom {
         let Measurement {
             room,
             lasting_room,
+            stored_bytes,
             margin,
             overdraft,
             is_pinned,
@@ -83,6 +85,7 @@ impl DiskRoom {
         DiskRoom {
             bytes: room,
             lasting_bytes: lasting_room,
+            stored_bytes,
             is_full,
             margin,
             overdraft,

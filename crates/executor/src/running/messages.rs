@@ -175,6 +175,7 @@ impl Running {
                     self.relay(from, via, Relayed::RowSets(reply), context);
                 }
             }
+            (Relayed::Refused { work }, _) => self.load_meter.window.refused += work,
             (Relayed::WantSeed(part), _) => self.give_seed((from, via), part, context),
             (Relayed::Seed(..) | Relayed::Reads { .. } | Relayed::Rows { .. }, _) => {}
             (Relayed::ReconQuery(recon_query), _) => {

@@ -9,7 +9,7 @@
 //! between turns. `health` judges what the replica is fit for, and `disk_room` what its disk can take.
 //! `clearing` is for a checkpoint that it cannot.
 //! `trailing` is for when it or a sibling is too far behind for the dispatchers and lenders. `replay`
-//! paces a replay, `readers` and `snapshots` serve backups, `wishes` paces moves, and `timers` reports
+//! paces a replay, `readers` and `snapshots` serve backups, `wishes` paces moves, `load` is for rebalancing, and `timers` reports
 //! what is due.
 
 mod clearing;
@@ -19,6 +19,7 @@ mod health;
 mod held_results;
 mod jobs;
 mod late_row_sets;
+mod load;
 mod messages;
 mod pace;
 mod pileup;
@@ -83,6 +84,7 @@ pub struct Running {
     deferred: deferred::Deferred,
     vouching: vouching::Vouching,
     pub pace_meter: PaceMeter,
+    pub load_meter: load::LoadMeter,
     pub audit: Audit,
     donor: Donor,
     pub archive: Archive,
@@ -188,6 +190,7 @@ impl Running {
             deferred: Default::default(),
             vouching: Default::default(),
             pace_meter: PaceMeter::new(),
+            load_meter: Default::default(),
             donor: Donor::default(),
             probation,
             self_check: SelfCheck::default(),
@@ -430,6 +433,7 @@ impl Running {
         let pace = (context.partition, pace);
         let has_more =
             self.scheduler.has_ready() || (self.has_unadmitted() && self.idles_until().is_none());
+        self.load_meter.window.served += u64::from(outgoing.work);
         self.pace_meter.end_turn(outgoing.work, has_more, now);
         let is_light = outgoing.work as usize <= context.tuning.executor.max_light_turn_work;
         let goes_on = has_more && self.scheduler.locals_left() > 0 && self.scheduler.can_queue();
@@ -480,6 +484,7 @@ impl Running {
             if self.audit.is_mute(now) {
                 self.donor.withdraw();
             }
+            self.measure_load(context);
         } else {
             // What this turn has done must be reported even if no message follows. One usually does,
             // with the next batch.

@@ -200,6 +200,8 @@ pub enum Order {
     Configure(ConfigChange),
     /// An [`Up::Wishes`], passed on to the epoch leader.
     Wishes((PartitionId, Zone), crate::moves::Wishes),
+    /// The same for an [`Up::Load`].
+    Load((PartitionId, Zone), Box<crate::balance::Load>),
     /// Consecutive committed epochs. `oldest` says that the sender has none before the first.
     Epochs {
         records: Vec<SealedRecord>,
@@ -454,6 +456,7 @@ pub enum Up {
     },
     /// For the moves, the join or the retirement that could go on. It is repeated for as long as it is not empty.
     Wishes(crate::moves::Wishes),
+    Load(Box<crate::balance::Load>),
     /// Asks for a [floor](crate::read), under a random ticket.
     WantFloor(u64),
     Digests(Digests),
@@ -470,6 +473,10 @@ pub enum Relayed {
     ReconQuery(ReconQuery),
     /// A sequencer has seen the receiver differ from a sibling in a result or a row set.
     Suspect,
+    /// From a gateway: what it has refused at the partition's gate since its last such message.
+    Refused {
+        work: u64,
+    },
     /// From a replica of a [joining](crate::standby) partition, to one of partition 0.
     WantSeed(SeedPart),
     Seed(SeedPart, Bytes),

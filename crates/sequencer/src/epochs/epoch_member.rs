@@ -30,7 +30,9 @@ use lockstep_model::{
     store::{EntryId, LogId, StoredLog},
 };
 
-use super::{Chain, clock_rate::ClockRate, conductor::Conductor, wall_clocks::WallClocks};
+use super::{
+    Chain, balancer::Balancer, clock_rate::ClockRate, conductor::Conductor, wall_clocks::WallClocks,
+};
 use crate::{
     context::Context,
     path::{Pacer, Urgency},
@@ -56,6 +58,7 @@ pub struct EpochMember {
     config_change: Option<ConfigChange>,
     pub wall_clocks: WallClocks,
     pub clock_rate: ClockRate,
+    pub balancer: Balancer,
     leader_state: Option<LeaderState>,
     /// The truncation point that the log has been trimmed to.
     trimmed: Epoch,
@@ -90,6 +93,7 @@ impl EpochMember {
         let (members, lanes) = (context.topology.epoch_members(), context.topology.lanes.into());
         members.contains(&context.me).then(|| EpochMember {
             config_change: None,
+            balancer: Balancer::default(),
             clock_rate: ClockRate::new(&members, &context.settings),
             wall_clocks: WallClocks::new(&members),
             group: Group::new(LogId::Epochs, members, 0, stored, context),
@@ -209,7 +213,9 @@ impl EpochMember {
         self.group.poll(context);
         self.trim(chain.oldest().epoch, context);
         self.report_synced(chain, context);
+        chain.config_of(chain.head()).inspect(|it| self.balancer.observe(it, context.now));
         if !self.group.is_leader() {
+            self.balancer.stop(context.now);
             self.leader_state = None;
             self.fences.clear();
             self.config_change = None;
@@ -332,6 +338,8 @@ impl EpochMember {
             .filter(|_| self.config_change.is_none())
             .map(|config| leader_state.conductor.decide(config, context))
             .unwrap_or_default();
+        let unchanged = in_force.filter(|_| self.config_change.is_none() && !is_paused);
+        let advanced = advanced.or_else(|| self.balancer.decide(unchanged?, context));
         if let Some(config) = advanced.map(Into::into) {
             self.config_change = Some(ConfigChange { nonce: context.random.u64(..), config });
         }

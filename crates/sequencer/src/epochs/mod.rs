@@ -6,8 +6,10 @@
 //! leader cuts the epochs. Every sequencer, member or not, follows the committed epochs (`chain`).
 //!
 //! An epoch also gives procedures their time (`wall_clocks`, `steady_clock`), and names the cluster's configuration, which
-//! any sequencer can ask the leader to change (`config_changes`). The leader also drives the moves of slots (`conductor`).
+//! any sequencer can ask the leader to change (`config_changes`). The leader also drives the moves of slots (`conductor`),
+//! and begins some to relieve an overloaded partition (`balancer`).
 
+mod balancer;
 mod chain;
 mod clock_rate;
 mod conductor;

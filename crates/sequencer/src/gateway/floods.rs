@@ -182,6 +182,19 @@ impl Gateway {
         })
     }
 
+    /// The frontend does not say of which floods its refusals were, so they count equally.
+    pub fn note_early_refusals(&mut self, count: u64) {
+        let lines = self.full_lines.iter().filter(|it| it.excess >= MIN_EXCESS);
+        let floods = lines.clone().count() as u64;
+        for line in lines {
+            self.refused_work.add(
+                line.flood.gate,
+                line.flow,
+                count * line.work_per_request / floods,
+            );
+        }
+    }
+
     /// Call it a few times a second.
     pub(super) fn review_floods(&mut self, context: &Context) {
         let mut lines = std::mem::take(&mut self.full_lines);

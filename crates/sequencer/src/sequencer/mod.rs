@@ -311,6 +311,7 @@ impl Sequencer {
     pub fn count_refusals(&mut self, count: u64) {
         self.context.counters.add(Event::Refused, count as usize);
         if count > 0 {
+            self.gateway.note_early_refusals(count);
             self.overloaded_until = self.context.now + self.context.tuning.path.slow_for;
         }
     }

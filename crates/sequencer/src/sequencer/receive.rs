@@ -46,6 +46,13 @@ impl Sequencer {
                     context.send(to, Order::Wishes((partition, zone), wishes));
                 }
             }
+            (Message::Up(Up::Load(load)), NodeId::Replica(partition, zone)) => {
+                if let Some(leader) = self.chain.leader() {
+                    let to = context.detours.to_epoch_leader(leader, context);
+                    let urgency = Urgency::By(now + context.settings.report_interval);
+                    context.hold(to, Order::Load((partition, zone), load), urgency);
+                }
+            }
             (Message::Up(Up::WantFloor(ticket)), _) => {
                 self.dispatcher.expect_reads(from, context);
                 self.reads.want_floor(from, ticket, &mut self.gateway, now)
@@ -184,9 +191,10 @@ impl Sequencer {
             }
             (Order::Cut { .. } | Order::SyncedEntry { .. }, None) => {}
             // A deposed leader follows only one of a later term, so nothing goes in a circle.
-            (message @ (Order::Configure(_) | Order::Wishes(..)), Some(epoch_member))
-                if !epoch_member.group.is_leader() =>
-            {
+            (
+                message @ (Order::Configure(_) | Order::Wishes(..) | Order::Load(..)),
+                Some(epoch_member),
+            ) if !epoch_member.group.is_leader() => {
                 if let Some(leader) = epoch_member.group.leader().filter(|&it| it != context.me) {
                     context.send(leader, message);
                 }
@@ -198,7 +206,10 @@ impl Sequencer {
             (Order::Wishes(replica, wishes), Some(epoch_member)) => {
                 epoch_member.hear_wishes(replica, wishes, context.now)
             }
-            (Order::Wishes(..), None) => {}
+            (Order::Load(replica, load), Some(epoch_member)) => {
+                epoch_member.balancer.hear(replica, *load, context.now)
+            }
+            (Order::Wishes(..) | Order::Load(..), None) => {}
             (Order::SyncedEpochs { term, leader, records }, _) => {
                 let records = self.chain.learn(from, term, records);
                 context.counters.add(Event::EpochLearnt, records.len());

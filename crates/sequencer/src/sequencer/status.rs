@@ -68,6 +68,7 @@ impl Sequencer {
                 .chain(clocks_disagree.then(|| CLOCKS_DISAGREE.into()))
                 .chain(self.clock_note(now))
                 .chain(self.timers.note(now))
+                .chain(self.epoch_member.as_ref().and_then(|it| it.balancer.note()))
                 .chain(slowness::note(&self.speed, &self.context, now))
                 .collect(),
             counters: self.context.counters.clone(),

@@ -1,6 +1,7 @@
 //! The simulator's stories, as one program, so that they are linked once and share the cores.
 
 mod backups;
+mod balance;
 mod callable;
 mod catalog;
 mod checkout;

@@ -556,6 +556,10 @@ impl StateStore for TableStore {
         Ok(Space { free_bytes, ..space }.room(live_bytes, live_bytes))
     }
 
+    fn stored_bytes(&self) -> Result<u64, Fault> {
+        Ok(self.fit_to(&self.space()?).live_bytes)
+    }
+
     fn is_pinned(&self) -> bool {
         !self.tree.state().spared_tables(&self.tree.current()).is_empty()
     }
