@@ -315,7 +315,8 @@ impl Replica {
         let context = &mut self.context;
         match &mut self.phase {
             Phase::Running(running) => {
-                let winding_down = self.donor_search.has_offer() || self.seed_search.is_whole();
+                let winding_down =
+                    self.donor_search.has_offer(context.now) || self.seed_search.is_whole();
                 running.poll(winding_down, &mut self.reads, context)?;
             }
             Phase::Transferring(transfer, _) => transfer.poll(context),
@@ -360,7 +361,7 @@ impl Replica {
     /// Whether nothing waits for the checkpoint under way, so that it may be stored slowly.
     pub fn checkpoint_has_time(&self) -> bool {
         matches!(&self.phase, Phase::Running(running) if running.checkpoint_has_time(&self.context))
-            && !self.donor_search.has_offer()
+            && !self.donor_search.has_offer(self.context.now)
     }
 
     /// Prepares to stop, with a last checkpoint that leaves little to replay. It executes
@@ -568,7 +569,7 @@ impl Replica {
         }
         let is_set_aside = matches!(&self.phase, Phase::Mending(it) if !it.can_be_overwritten());
         self.donor_search.poll(is_set_aside, context);
-        if self.donor_search.has_offer()
+        if self.donor_search.has_offer(context.now)
             && (is_set_aside || context.running_jobs == 0)
             && let Some(offer) = self.donor_search.end()
         {

@@ -10,8 +10,8 @@ use crate::context::Context;
 #[derive(Default)]
 pub struct DonorSearch {
     asking: Option<Asking>,
-    /// It waits for the running jobs to end.
-    offer: Option<Offer>,
+    /// With the time from which it counts. The donor's word that its archive will do may be just behind it.
+    offer: Option<(Offer, Time)>,
     /// Whether the last transfer has found no room for two stores.
     pub lacks_room: bool,
     /// The sibling whose copy was damaged, or did not add up. The other one is preferred.
@@ -59,6 +59,7 @@ impl DonorSearch {
             }
         }
         context.wake_by(pull.due());
+        self.offer.iter().filter(|it| now < it.1).for_each(|it| context.wake_by(it.1));
     }
 
     pub fn hear_offer(
@@ -76,17 +77,18 @@ impl DonorSearch {
         };
         if context.now - asking.began >= handicap {
             let is_checked = asking.needs_check;
-            self.offer.get_or_insert(Offer { donor, ticket, watermark, is_checked });
+            let due = context.now + context.settings.report_interval;
+            self.offer.get_or_insert((Offer { donor, ticket, watermark, is_checked }, due));
         }
     }
 
-    pub fn has_offer(&self) -> bool {
-        self.offer.is_some()
+    pub fn has_offer(&self, now: Time) -> bool {
+        self.offer.as_ref().is_some_and(|&(_, due)| due <= now)
     }
 
     /// Ends the search, and gives any offer.
     pub fn end(&mut self) -> Option<Offer> {
         self.asking = None;
-        self.offer.take()
+        self.offer.take().map(|(offer, _)| offer)
     }
 }
