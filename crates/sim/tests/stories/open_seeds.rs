@@ -85,10 +85,8 @@ fn fetching_in_tiny_chunks(is_healed: bool) -> World {
     world
 }
 
-/// By then it may be fetching still, or replaying what it has missed meanwhile.
 #[test]
-#[should_panic = "in vain until the emptied replica has caught up"]
-fn known_issue_h70_a_fetch_in_tiny_chunks_ends_under_the_load() {
+fn a_fetch_in_tiny_chunks_ends_under_the_load() {
     let mut world = fetching_in_tiny_chunks(false);
     // This load holds up its siblings too, so it need only be level with one of them.
     world.demand("the emptied replica has caught up", |world| {
