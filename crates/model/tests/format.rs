@@ -18,12 +18,13 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (19, "a07a1f1c7cfcb2cf"),
+        (19, "24402688425b42bf"),
         [
             lockstep_model::range::Start, lockstep_model::timer::QueueNews, lockstep_model::message::ReceiptUse,
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Custody, Consensus, Handling, Order, Down, Up, Relayed, Want,
             lockstep_model::message::Retired, Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, IdKind, Txn, Lend, LoanKind, Borrowing,
-            Inherited, Renewal, AbortCode, Output, Outcome, lockstep_model::NotCallable, ExecResult, Addressed, lockstep_model::message::RowSetRun, lockstep_model::moves::Phase, lockstep_model::moves::Cause, lockstep_model::moves::Next, lockstep_model::standby::Stage, lockstep_model::era::LaneStage, lockstep_model::era::Era, lockstep_model::message::SeedPart, Config, EpochRecord, Slice, lockstep_model::change_log::Block
+            Inherited, Renewal, AbortCode, Output, Outcome, lockstep_model::NotCallable, ExecResult, Addressed, lockstep_model::message::RowSetRun, lockstep_model::moves::Phase, lockstep_model::moves::Cause, lockstep_model::moves::Next, lockstep_model::standby::Stage, lockstep_model::era::LaneStage, lockstep_model::era::Era, lockstep_model::message::SeedPart, Config, EpochRecord, Slice, lockstep_model::change_log::Block,
+            lockstep_model::message::LeaseStep, lockstep_model::read::Decline
         ],
         EpochRecord::genesis(Topology { partitions: 1, lanes: 1 }, &Default::default()).seal()
     }

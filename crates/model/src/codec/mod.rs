@@ -3,6 +3,7 @@
 
 pub(crate) mod by_hand;
 mod loans;
+pub(crate) mod pair;
 pub mod shared;
 mod variant;
 

@@ -36,6 +36,7 @@ pub enum Sibling {
     /// The recipient has stored the pieces before `wanted`, and has room for those within it.
     WantPieces {
         ticket: u64,
+        #[serde(with = "codec::pair")]
         wanted: Range<u64>,
         /// These were lost, and should be sent again.
         lost: Vec<u64>,
@@ -60,6 +61,7 @@ pub enum Sibling {
     /// For a damaged store: asks for the rows that the receiver has stored among these keys, of whatever checkpoint.
     WantRows {
         request: u64,
+        #[serde(with = "codec::pair")]
         keys: Range<Blob>,
     },
     Rows(Rows),
