@@ -146,3 +146,10 @@ The questions, for 30 servers and six generators, and about a quarter of an hour
 - **The epoch log's five members are a lottery.** In the first run three of them were among the worst machines, and its commit took 24 to 31 ms. In the fourth, with the same members no longer disturbed, it took 4.9. So those two runs do not compare the ticks alone.
 - The hedge fired 60 times a second on 200 partitions with no failure. A follower's replicas took 0.8 cores, and a leader's 1.3.
 - 1M/s was not run, since 400,000 had already shown what gives way.
+
+## With a tick that follows the load
+
+The questions, for the same size of cluster and about ten minutes:
+
+1. Does the default tick now settle where the loops keep up, and what does it gain over `fcd08019` in three runs each, in turn?
+2. Does a drop still refuse claims, and what gives way at 1M/s?
