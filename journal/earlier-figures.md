@@ -328,3 +328,22 @@ These had one run each, on that other machine. The failures had a warm-up of 8 s
 | growing from 2 partitions to 16 and shrinking to 4, beside a drop: the worst second | **241† ms** | 50 ms |
 | with the backup and a feed at 120,000/s: CPU; p99 | **1.5†; 6† times as much, and 0.4% failed** | 1.3; 1.2 times |
 | there, the feed's lag at p99; the backup's | **4.4† s;** 1.3† s | 0.1; 5 s |
+
+## Thirty machines, on `a35ddc24`
+
+200 partitions and 10 lanes ran on 30 virtual machines of 8 cores, with epochs of 10 ms and a round trip of 2 ms. Their traffic goes through tunnels that use their own cores, and their speeds differ by up to a factor of two.
+Four generators ran `lockstep bench --share I/4 --players 4000000 --warmup 8 --seconds 15`, and five above 400,000/s. The *floor*, a bare chain of nine hops and two fsyncs, had a p99 of 32, 28 and 25 ms.
+The last release, `a27f4ec4`, ran afterwards on the same machines.
+
+| Load | Measured | The last release | Target |
+|---|---|---|---|
+| 400,000 trades/s | **53,** 44, **52 ms** | 76, 51 ms | 1.5 times the floor |
+| with the drop and bots: trades | 58, 49, 55 ms | 60 ms | 1.25 times the first row |
+| its claims | 70, 61, 67 ms | 80 ms | 2 times |
+| at Zipf 0.99 | 79, **115,** 95 ms | 59% failed | 2 times |
+| with 95% crossing | 77, 67, **143 ms** | 224 ms | 2 times |
+| 1M; 1.5M; 2M trades/s, one run each | 97 ms; **4.8%; 21% failed** | | 2M/s within 100 ms |
+| a machine paused for 2 s, cut off or powered off: the worst second of one run with four faults | 67 ms | | 2.5 times |
+| after a power cut of all, waits are normal this long after the restart. Trades fail for the first 6 s | 8, 9, 10 s | | 15 s |
+
+Capacity is limited by the one thread of each lane's leader. [The journal](thirty-machines.md) has more.

@@ -153,3 +153,32 @@ The questions, for the same size of cluster and about ten minutes:
 
 1. Does the default tick now settle where the loops keep up, and what does it gain over `fcd08019` in three runs each, in turn?
 2. Does a drop still refuse claims, and what gives way at 1M/s?
+
+`307a79af`, packed, with default settings, against `fcd08019` at 10 ms, both without a profile. Each floor begins a new cluster, and the rows below it reuse that one. Every final check passed.
+
+| In this order | Median; p99, ms | CPU-s a million | Frames/s | Cores taken, of 8: mean; most | Floor: median; p99 |
+|---|---|---|---|---|---|
+| new | 24; 80 | 101 | 104,000 | 0.8; 4.5 | 13; 22 |
+| with the drop and bots: trades; claims | 32; 81, and 53; 162 | 99 | 103,000 | 0.9; 3.3 | |
+| `fcd08019` | 31; 78 | 156 | 374,000 | 1.2; 3.7 | 13; 20 |
+| with the drop and bots | 36; 94, and 53; 119 | 166 | 448,000 | 1.1; 4.3 | |
+| new | 26; 56 | 102 | 89,000 | 1.3; 4.5 | 12; 36 |
+| at 1M/s | 38; 92 | 61 | 96,000 | 0.8; 4.3 | |
+| `fcd08019` | 33; 93 | 158 | 386,000 | 1.2; 3.7 | 18; 46 |
+| new | 25; 60 | 99 | 93,000 | 0.8; 4.1 | 15; 41 |
+| a zone is killed for 6 s | **230 to 502 while it is down; 95,640 failed on its return** | 120 | 117,000 | 1.0; 4.8 | |
+| `fcd08019` | 29; 82 | 158 | 382,000 | 1.5; 4.9 | 13; 20 |
+| a zone is killed for 6 s | 137 to 169; 5,679 failed | 152 | 325,000 | not read | |
+
+**A trade costs 0.64 of what it did, and the median is 6 ms lower. The p99 is lower in two pairs of three.** No claim was refused, and 1M/s failed nothing. Losing a zone is worse than it was.
+
+| The third plain run, ms | Intake | Tick | Lane's commit | Epoch | Slice, loan and answer |
+|---|---|---|---|---|---|
+| the limit | 0 | 0 | 2.8 | 4.8 | 0.2 |
+| the median trade | 1.9 | 3.3 | 4.4 | 7.3 | 2.5 |
+| the slowest 1% | 5.5 | 4.8 | 11.3 | 20.9 | 17.2 |
+| the same in `fcd08019`'s | 6.7 | 8.7 | 47.5 | 23.8 | 4.0 |
+
+- The lane's commit has left the tail. **What follows the epoch has entered it,** since no second pipeline covers for a leader's machine that stalls. The same cost the drop's claims.
+- Intake rose from 0.6 to 1.9 ms, probably because the API's threads now nap.
+- From 400,000/s to 1M/s the CPU rose only from 41 cores to 61. So about 27 of the 41 are fixed costs of ticks and epochs, and a further trade costs 34 µs. Half the CPU needs cheaper ticks more than cheaper trades.
