@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
 use lockstep_model::NodeId;
 use lockstep_node::{Listen, NodeError, NodeOptions, Process, Protection};
-use lockstep_platform::{Certs, ClusterFile, successor::Successor};
+use lockstep_platform::{Certs, ClusterFile, memory_limit, successor::Successor};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 use crate::{exit::Exit, memory};
@@ -88,7 +88,7 @@ pub struct Home {
     #[arg(long, value_name = "IP[:PORT]")]
     listen: Option<Listen>,
     /// Each node's memory budget, at least 512 [default: `memory_mb` in the cluster file, or else
-    /// 4096 for a replica and 8192 for a sequencer]
+    /// 4096 for a replica and 8192 for a sequencer, or less to fit the container or machine]
     #[arg(long, value_name = "MB")]
     memory_mb: Option<u64>,
     /// How to write the log
@@ -164,6 +164,7 @@ impl Home {
             tracing::error!("{name} cannot start, and the other replicas go on: {error:#}");
         }
 
+        let cluster = &fit_memory(cluster, &nodes);
         memory::set_budget(cluster.settings_of(nodes[0].name).memory.budget_bytes);
         match nodes[0].name {
             NodeId::Sequencer(..) => lockstep_platform::threads::prefer_short_slices(),
@@ -207,6 +208,30 @@ impl Home {
             .args(["--trust-disk", "--accept-data-loss"].into_iter().filter(|_| trust_disk))
             .exec()
     }
+}
+
+/// Divides the process's memory limit between its nodes. A budget beyond it is no error, since few nodes fill theirs.
+fn fit_memory(cluster: &ClusterFile, nodes: &[NodeOptions]) -> ClusterFile {
+    let Some(limit_bytes) = memory_limit::of_process().map(|it| it / nodes.len() as u64) else {
+        return cluster.clone();
+    };
+    let fitted = ClusterFile { memory_limit_bytes: Some(limit_bytes), ..cluster.clone() };
+    let [usual_mb, budget_mb] =
+        [cluster, &fitted].map(|it| it.settings_of(nodes[0].name).memory.budget_bytes as u64 >> 20);
+    let limit_mb = limit_bytes >> 20;
+    if budget_mb > limit_mb {
+        tracing::warn!(
+            "the memory budget is {budget_mb} MB, but the container or machine has only {limit_mb} MB \
+             for each node of this process, so the kernel may kill it: raise that limit, or lower \
+             the budget"
+        );
+    } else if budget_mb < usual_mb {
+        tracing::info!(
+            "the memory budget is {budget_mb} MB, since the container or machine has {limit_mb} MB for \
+             each node of this process"
+        );
+    }
+    fitted
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {

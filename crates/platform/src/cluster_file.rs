@@ -41,6 +41,9 @@ pub struct ClusterFile {
     /// Set by a running node once the lanes have changed. It is kept in the node's folder, and not in the file.
     #[serde(skip)]
     pub era: Option<Era>,
+    /// Set by a running node: its part of the [process's limit](crate::memory_limit). A default budget stays below it.
+    #[serde(skip)]
+    pub memory_limit_bytes: Option<u64>,
     #[serde(default)]
     pub settings: Overrides,
     #[serde(rename = "node")]
@@ -118,8 +121,6 @@ impl Overrides {
         within("the memory budget (`memory_mb`, --memory-mb)", self.memory_mb, min_mb..=1 << 22)?;
         within("`cache_mb`", self.cache_mb, 1..=1 << 20)?;
         let Some(memory_mb) = self.memory_mb else { return Ok(()) };
-        let smallest = Memory::of(Memory::MIN_BUDGET_BYTES);
-        let needed_mb = |room| smallest.budget_with_cache(room) as u64 >> 20;
         let for_loans_mb = needed_mb(Allowance::max_lent_bytes(partitions.into()));
         if memory_mb < for_loans_mb {
             return Err(format!(
@@ -137,6 +138,11 @@ impl Overrides {
         }
         Ok(())
     }
+}
+
+/// The smallest budget whose cache has this much room.
+fn needed_mb(room_bytes: usize) -> u64 {
+    Memory::of(Memory::MIN_BUDGET_BYTES).budget_with_cache(room_bytes) as u64 >> 20
 }
 
 fn mb_to_bytes(mb: u64) -> usize {
@@ -220,6 +226,7 @@ impl ClusterFile {
             resized_to: None,
             lanes,
             era: None,
+            memory_limit_bytes: None,
             settings,
             nodes,
         };
@@ -329,13 +336,32 @@ impl ClusterFile {
 
     /// The settings with which one node runs. They differ between the roles only in `memory`.
     pub fn settings_of(&self, name: NodeId) -> Settings {
-        let memory = match name {
+        match name {
             NodeId::Sequencer(..) => {
-                self.settings.sequencer_memory().with_wards(self.topology().deputies())
+                let memory = self.fitted(Overrides::sequencer_memory);
+                Settings {
+                    memory: memory.with_wards(self.topology().deputies()),
+                    ..self.settings()
+                }
             }
-            NodeId::Replica(..) => self.settings.replica_memory(self.most_partitions()),
+            NodeId::Replica(..) => self.settings(),
+        }
+    }
+
+    /// Lowers a default budget to seven eighths of the limit, but not below what a chosen one must have. The kernel
+    /// charges socket buffers and unwritten pages to the same limit.
+    fn fitted(&self, divide: impl Fn(&Overrides) -> Memory) -> Memory {
+        let usual = divide(&self.settings);
+        let (None, Some(limit_bytes)) = (self.settings.memory_mb, self.memory_limit_bytes) else {
+            return usual;
         };
-        Settings { memory, ..self.settings() }
+        let loan_bytes = Allowance::max_lent_bytes(self.most_partitions().into());
+        let room_bytes = self.settings.cache_mb.map_or(0, mb_to_bytes).max(loan_bytes);
+        let memory_mb = ((limit_bytes >> 20) * 7 / 8).max(needed_mb(room_bytes));
+        if mb_to_bytes(memory_mb) >= usual.budget_bytes {
+            return usual;
+        }
+        divide(&Overrides { memory_mb: Some(memory_mb), ..self.settings.clone() })
     }
 
     /// The protocol's timers and limits on one node.
@@ -373,7 +399,7 @@ impl ClusterFile {
                 .disks_never_restored
                 .unwrap_or(default.disks_never_restored),
             balancing: default.balancing.filter(|_| overrides.rebalance != Some(false)),
-            memory: overrides.replica_memory(self.most_partitions()),
+            memory: self.fitted(|it| it.replica_memory(self.most_partitions())),
             ..default
         }
     }
@@ -547,6 +573,24 @@ mod tests {
         assert_eq!(memory("rep-0-0", Some(4096), Some(1)), [4096, 1, 256]);
         assert_eq!(memory("seq-0-0", None, Some(2048))[0], 8192);
         assert_eq!(memory("seq-0-0", Some(512), None)[0], 512);
+    }
+
+    #[test]
+    fn a_default_budget_shrinks_to_the_limit_and_a_chosen_one_stays() {
+        let budgets_mb = |partitions, limit_mb: u64, memory_mb, cache_mb| {
+            let mut file = ClusterFile::local(Topology { partitions, lanes: 1 }, 7000).unwrap();
+            file.settings = Overrides { memory_mb, cache_mb, ..Overrides::default() };
+            file.memory_limit_bytes = Some(limit_mb << 20);
+            ["rep-0-0", "seq-0-0"]
+                .map(|name| file.settings_of(name.parse().unwrap()).memory.budget_bytes >> 20)
+        };
+        assert_eq!(budgets_mb(1, 65_536, None, None), [4096, 8192]);
+        assert_eq!(budgets_mb(1, 8192, None, None), [4096, 7168]);
+        assert_eq!(budgets_mb(1, 1024, None, None), [896, 896]);
+        assert_eq!(budgets_mb(1, 256, None, None), [512, 512]);
+        assert_eq!(budgets_mb(200, 256, None, None), [648, 648]);
+        assert_eq!(budgets_mb(1, 1024, None, Some(2048))[0], 2496);
+        assert_eq!(budgets_mb(1, 1024, Some(4096), None), [4096, 4096]);
     }
 
     #[test]

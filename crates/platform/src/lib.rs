@@ -6,6 +6,7 @@ mod build_name;
 mod children;
 mod cluster_file;
 pub mod membership;
+pub mod memory_limit;
 pub mod reactor;
 pub mod security;
 pub mod successor;

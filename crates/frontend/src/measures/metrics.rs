@@ -192,6 +192,7 @@ impl Collector for Scrape {
             builds.encode_family(&[("build", lockstep_platform::successor::started_build().0)])?,
         )?;
         let budget = find(&report.sizes, "memory_budget_bytes").expect("every report has it");
+        let budget = budget.min(find(&report.sizes, "memory_limit_bytes").unwrap_or(u64::MAX));
         page.gauge("memory_budget_bytes", "What resident memory is meant to stay below", budget)?;
         let Some(totals) = &report.totals else { return Ok(()) };
 
