@@ -7,6 +7,7 @@ use std::{
     os::unix::process::CommandExt,
     path::PathBuf,
     process::Command,
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
@@ -91,6 +92,10 @@ pub struct Home {
     /// 4096 for a replica and 8192 for a sequencer, or less to fit the container or machine]
     #[arg(long, value_name = "MB")]
     memory_mb: Option<u64>,
+    /// After SIGTERM, fail /readyz but go on serving for this long, so that a load balancer can notice
+    #[arg(long, value_name = "SECONDS", default_value = "0", env = "LOCKSTEP_STOP_DELAY")]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=3600))]
+    stop_delay: u64,
     /// How to write the log
     #[arg(long, value_name = "FORMAT", default_value = "text", env = "LOCKSTEP_LOG_FORMAT")]
     log_format: LogFormat,
@@ -117,7 +122,12 @@ impl Home {
             None => Protection::Loopback,
         };
         let folder = self.dir.join(name.to_string());
-        NodeOptions { listen: self.listen, ..NodeOptions::new(name, folder, protection) }
+        let stop_delay = Duration::from_secs(self.stop_delay);
+        NodeOptions {
+            listen: self.listen,
+            stop_delay,
+            ..NodeOptions::new(name, folder, protection)
+        }
     }
 
     /// Converts a folder that has been handed over, and runs the previous program on one that has not. Fails with the
@@ -190,12 +200,14 @@ impl Home {
         command.arg0(env::args_os().next().unwrap_or_default());
         command.args(["node", "--dir"]).arg(&self.dir);
         command.args(nodes.iter().flat_map(|it| ["--name".into(), it.name.to_string()]));
-        let Home { dir: _, cluster, certs, insecure, listen, memory_mb, log_format } = self;
+        let Home { dir: _, cluster, certs, insecure, listen, memory_mb, stop_delay, log_format } =
+            self;
         for (flag, value) in [
             ("--cluster", cluster.clone().map(OsString::from)),
             ("--certs", certs.clone().map(OsString::from)),
             ("--listen", listen.map(|it| it.to_string().into())),
             ("--memory-mb", memory_mb.map(|it| it.to_string().into())),
+            ("--stop-delay", (*stop_delay > 0).then(|| stop_delay.to_string().into())),
             ("--log-format", log_format.to_possible_value().map(|it| it.get_name().into())),
         ] {
             command.args(value.into_iter().flat_map(|value| [flag.into(), value]));

@@ -24,6 +24,7 @@ mod listen;
 mod log_writer;
 mod memo_file;
 mod node;
+mod own_name;
 mod process;
 mod registrar;
 mod replica;

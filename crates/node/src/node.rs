@@ -8,7 +8,7 @@ use std::{
     net::{SocketAddr, TcpListener},
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use lockstep_membership::founding::{Charter, Founding, Standing, Ticket};
@@ -23,6 +23,7 @@ use crate::{
     founding,
     handover::{Handover, hand_back, hand_over},
     listen::{Listen, await_names, listen, local_addresses},
+    own_name,
     process::Berth,
     registrar::RegistrarDriver,
     replica, sequencer,
@@ -56,6 +57,8 @@ pub struct NodeOptions {
     pub protection: Protection,
     /// `None` listens on the addresses that others dial.
     pub listen: Option<Listen>,
+    /// For how long after SIGTERM the node is unready, and yet serves.
+    pub stop_delay: Duration,
 }
 
 impl NodeOptions {
@@ -70,6 +73,7 @@ impl NodeOptions {
             claim_lease: None,
             protection,
             listen: None,
+            stop_delay: Duration::ZERO,
         }
     }
 }
@@ -226,6 +230,9 @@ fn run_at_known_address(
         ..Provenance::default()
     };
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
+    if let Some(own) = known.find(name, &cluster).filter(|_| options.listen.is_some()) {
+        own_name::watch(own.peer, &frontend.advice_if_unready);
+    }
     let mut transport = Transport::new(cluster.clone(), name, membership, peers, &reactor)?;
     let retired_logs = Arc::new(lockstep_storage::RetiredLogs::new(&folder.data_dir()));
     frontend.retired_logs = Some(retired_logs.clone());
@@ -254,7 +261,7 @@ fn run_at_known_address(
     let (history, shape) = (frontend.history.clone(), frontend.shape.clone());
     let server = Server::start(api, started, frontend)?;
     let signals = berth.signals()?;
-    server.stop_on_signals()?;
+    server.stop_on_signals(options.stop_delay)?;
     if !berth.take(commands.clone()) || signals.has_come() {
         return Ok(None);
     }

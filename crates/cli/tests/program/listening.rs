@@ -1,12 +1,12 @@
 //! Nodes listen elsewhere than they are dialled, wait for their names, and find free ports.
 
 use std::{
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Write, read_to_string},
     net::TcpStream,
 };
 
 use lockstep_platform::ClusterFile;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 
 use crate::harness::{Running, Site, eventually};
 
@@ -80,4 +80,41 @@ fn clusters_on_port_0_start_side_by_side_and_keep_their_data() {
         }
         assert!(ups.into_iter().all(|up| up.stop(Signal::TERM)));
     }
+}
+
+#[test]
+fn a_node_that_listens_without_its_name_says_that_the_name_does_not_resolve() {
+    let site = Site::new();
+    let topology = lockstep_model::Topology { partitions: 1, lanes: 1 };
+    let mut cluster = ClusterFile::local(topology, site.port).unwrap();
+    cluster.nodes[0].peer = format!("not..yet:{}", site.port + 1);
+    cluster.save(&site.path("cluster.toml")).unwrap();
+    let _node = site.spawn("node --dir . --name seq-0-0 --listen 127.0.0.1");
+    eventually(|| get(site.port, "/readyz").contains("its own address not..yet"));
+}
+
+#[test]
+fn a_stopping_node_is_unready_and_serves_until_its_delay_is_over() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --port PORT --partitions 1 --lanes 1");
+    site.signal("seq-0-0", Signal::KILL);
+    eventually(|| site.has_ended("seq-0-0"));
+    let mut node = site.spawn("node --dir shop --name seq-0-0 --stop-delay 3600");
+    eventually(|| get(site.port, "/readyz").contains("200 OK"));
+
+    rustix::process::kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+    eventually(|| get(site.port, "/readyz").contains("it is about to stop"));
+    eventually(|| get(site.port, "/v1/keys/a").contains("committed"));
+    site.expect(8, "status --wait 0.5");
+    assert!(node.0.try_wait().unwrap().is_none());
+    assert!(node.stop(Signal::TERM));
+}
+
+/// The whole response, or nothing if there is none.
+fn get(port: u16, path: &str) -> String {
+    let ask = |mut stream: TcpStream| {
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")?;
+        read_to_string(stream)
+    };
+    TcpStream::connect(("127.0.0.1", port)).and_then(ask).unwrap_or_default()
 }

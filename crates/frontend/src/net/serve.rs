@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io,
     net::{self, IpAddr, Ipv6Addr},
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
@@ -75,18 +75,27 @@ impl Server {
         Ok(server)
     }
 
-    /// Turns SIGINT into [`Command::Stop`], and SIGTERM into [`Command::Drain`].
-    pub fn stop_on_signals(&self) -> io::Result<()> {
+    /// Turns SIGINT into [`Command::Stop`], and SIGTERM into [`Command::Drain`]. That comes after `delay`, or with a
+    /// second SIGTERM, and the node is unready meanwhile.
+    pub fn stop_on_signals(&self, delay: Duration) -> io::Result<()> {
         let _context = self.first_worker.enter();
-        for (kind, command) in
-            [(SignalKind::interrupt(), Command::Stop), (SignalKind::terminate(), Command::Drain)]
-        {
-            let (mut signals, commands) = (signal(kind)?, self.site.frontend.commands.clone());
-            tokio::spawn(async move {
-                signals.recv().await;
-                commands.post(None, command);
-            });
-        }
+        let (mut interrupts, commands) =
+            (signal(SignalKind::interrupt())?, self.site.frontend.commands.clone());
+        tokio::spawn(async move {
+            interrupts.recv().await;
+            commands.post(None, Command::Stop);
+        });
+        let (mut terminations, frontend) =
+            (signal(SignalKind::terminate())?, self.site.frontend.clone());
+        tokio::spawn(async move {
+            terminations.recv().await;
+            if !delay.is_zero() {
+                frontend.is_stopping.store(true, Relaxed);
+                tracing::info!("{} is unready, and drains in {delay:?}", frontend.me);
+                _ = tokio::time::timeout(delay, terminations.recv()).await;
+            }
+            frontend.commands.post(None, Command::Drain);
+        });
         // Left alone, it would kill the node without a word. Caught, it makes the write fail.
         signal(SignalKind::from_raw(Signal::XFSZ.as_raw())).map(drop)
     }
