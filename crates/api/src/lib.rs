@@ -28,6 +28,9 @@ pub const ATTEMPT_HEADER: &str = "lockstep-attempt";
 /// The header in which a call names its [`Addressee`], and in which the node that it reaches then names itself.
 pub const NODE_HEADER: &str = "lockstep-node";
 
+/// Asks any other node of the cluster to pass the call on to its [`Addressee`].
+pub const FORWARD_HEADER: &str = "lockstep-forward";
+
 /// The proto files as an encoded `FileDescriptorSet`, for reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 

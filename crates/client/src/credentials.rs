@@ -30,6 +30,8 @@ pub(crate) type Signed = InterceptedService<NodeChannel, Bearer>;
 pub struct Credentials {
     ca: Option<Arc<Ca>>,
     bearer: Bearer,
+    /// The [one address](crate::one_address) at which every node is called.
+    via: Option<Arc<str>>,
 }
 
 #[derive(Clone, Default)]
@@ -60,7 +62,7 @@ impl Credentials {
             .map_err(|_| Error::Credentials("the token is not one line of text".into()))?;
         header.set_sensitive(true);
         let bearer = Bearer((!token.is_empty()).then_some(header));
-        Ok(Credentials { ca: Some(Ca { path, pem }.into()), bearer })
+        Ok(Credentials { ca: Some(Ca { path, pem }.into()), bearer, via: None })
     }
 
     /// From `LOCKSTEP_CA` and `LOCKSTEP_TOKEN`. Without the first, for an open cluster.
@@ -107,7 +109,20 @@ impl Credentials {
     }
 
     pub(crate) fn sign(&self, channel: NodeChannel) -> Signed {
-        InterceptedService::new(channel, self.bearer.clone())
+        InterceptedService::new(channel.forwarded_if(self.is_forwarded()), self.bearer.clone())
+    }
+
+    pub(crate) fn through(&self, endpoint: &str) -> Credentials {
+        Credentials { via: Some(endpoint.into()), ..self.clone() }
+    }
+
+    pub(crate) fn is_forwarded(&self) -> bool {
+        self.via.is_some()
+    }
+
+    /// What to dial for a call to this node.
+    pub(crate) fn address_of<'a>(&'a self, node: &'a lockstep_api::Node) -> &'a str {
+        self.via.as_deref().unwrap_or(&node.address)
     }
 }
 

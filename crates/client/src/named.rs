@@ -15,7 +15,9 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use lockstep_api::{self as api, Addressee, NODE_HEADER, lockstep_client::LockstepClient};
+use lockstep_api::{
+    self as api, Addressee, FORWARD_HEADER, NODE_HEADER, lockstep_client::LockstepClient,
+};
 use tonic::{
     Status,
     body::Body,
@@ -36,6 +38,7 @@ const STRANGER: &str = "a node of another cluster answers at its address";
 pub struct NodeChannel {
     channel: Channel,
     wanted: Option<Arc<Wanted>>,
+    is_forwarded: bool,
 }
 
 struct Wanted {
@@ -49,12 +52,17 @@ impl NodeChannel {
     pub(crate) fn to(identity: &str, name: &str, channel: Channel) -> NodeChannel {
         let addressee = Addressee::new(identity, name);
         let wanted = Some(Wanted { addressee, confirmed_at: Mutex::default() }.into());
-        NodeChannel { channel, wanted }
+        NodeChannel { channel, wanted, is_forwarded: false }
     }
 
     /// For finding the cluster.
     pub(crate) fn to_anyone(channel: Channel) -> NodeChannel {
-        NodeChannel { channel, wanted: None }
+        NodeChannel { channel, wanted: None, is_forwarded: false }
+    }
+
+    /// Whether another node that gets a call is to pass it on.
+    pub(crate) fn forwarded_if(self, is_forwarded: bool) -> NodeChannel {
+        NodeChannel { is_forwarded, ..self }
     }
 }
 
@@ -68,10 +76,13 @@ impl Service<Request<Body>> for NodeChannel {
     }
 
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
-        let NodeChannel { channel, wanted } = self.clone();
+        let NodeChannel { channel, wanted, is_forwarded } = self.clone();
         if let Some(wanted) = &wanted {
             let header = wanted.addressee.to_string().try_into().expect("it is printable");
             request.headers_mut().insert(NODE_HEADER, header);
+            if is_forwarded {
+                request.headers_mut().insert(FORWARD_HEADER, 1.into());
+            }
         }
         let token = request.headers().get(AUTHORIZATION).cloned();
         let sent = self.channel.call(request);
@@ -85,6 +96,12 @@ impl Service<Request<Body>> for NodeChannel {
                     wanted.ask(channel, token, failure).await
                 }
             };
+            let checked = checked.map_err(|refusal| {
+                // The node that should have forwarded the call says why it could not.
+                let said = Status::from_header_map(response.headers());
+                said.filter(|_| is_forwarded && !is_from_another_cluster(&refusal))
+                    .map_or(refusal, |it| Status::unavailable(it.message()))
+            });
             Ok(checked.map_or_else(Status::into_http, |()| response))
         })
     }

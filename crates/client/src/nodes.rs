@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::future::{join_all, select_ok};
+use futures::future::{TryFutureExt, join_all, select_ok};
 use lockstep_api::{self as api, lockstep_client::LockstepClient};
 use lockstep_model::{PartitionId, Placement, Slot, Topology};
 use tokio::{runtime::Handle, sync::Semaphore};
@@ -18,7 +18,7 @@ use tonic::transport::Endpoint;
 
 use crate::{
     Client, Credentials, Error, NodeChannel, credentials::Signed, mark::Mark,
-    succession::Succession, tokens::refusal, witnesses::Witnesses,
+    one_address::choose_way, succession::Succession, tokens::refusal, witnesses::Witnesses,
 };
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,7 +26,9 @@ const LOST_AFTER: Duration = Duration::from_secs(1);
 
 /// How many nodes are first asked at a time, and how long a silent one holds up the next.
 const MAX_CONNECTING: usize = 32;
-const CONNECTING_PATIENCE: Duration = Duration::from_millis(400);
+pub(crate) const CONNECTING_PATIENCE: Duration = Duration::from_millis(400);
+/// How much of a response a node holds for each call that it forwards.
+pub const FORWARDED_WINDOW_BYTES: usize = 128 << 10;
 /// Nothing can listen here.
 const NOWHERE: &str = "127.0.0.1:0";
 
@@ -48,6 +50,8 @@ pub(crate) struct Nodes {
     has_asked_all: AtomicBool,
     /// As the client was given them.
     endpoints: Vec<String>,
+    /// The one that answered first.
+    pub first_endpoint: String,
     /// When a sequencer last said that it serves.
     served_at: Mutex<Instant>,
     /// The CA with which the places were made.
@@ -69,8 +73,8 @@ struct Place {
 impl Place {
     fn new(identity: &str, node: &api::Node, credentials: &Credentials) -> Result<Place, Error> {
         // One address that cannot be read must not cost the whole cluster.
-        let endpoint =
-            endpoint(&node.address, credentials).or_else(|_| endpoint(NOWHERE, credentials))?;
+        let endpoint = endpoint(credentials.address_of(node), credentials)
+            .or_else(|_| endpoint(NOWHERE, credentials))?;
         let channel = NodeChannel::to(identity, &node.name, endpoint.connect_lazy());
         Ok(Place { node: node.clone(), channel, endpoint })
     }
@@ -86,8 +90,11 @@ pub struct NodeReport {
 impl Nodes {
     pub async fn describe(addresses: &str, credentials: Credentials) -> Result<Nodes, Error> {
         let trusted = Mutex::new(credentials.refresh_ca());
-        let ask = |address| describe(address, &credentials, None);
-        let (cluster, _) = select_ok(addresses.split(',').map(|one| Box::pin(ask(one)))).await?;
+        let ask = |address| describe(address, &credentials, None).map_ok(move |it| (it, address));
+        let ((cluster, first), _) =
+            select_ok(addresses.split(',').map(|one| Box::pin(ask(one)))).await?;
+        let first_endpoint = first.trim().to_owned();
+        let credentials = choose_way(credentials.clone(), &first_endpoint, &cluster).await;
 
         let Some(placement) = placement_of(&cluster) else {
             return Err(Error::Unreachable(format!("{addresses} describes an impossible cluster")));
@@ -108,6 +115,7 @@ impl Nodes {
             home: Handle::current(),
             has_asked_all: false.into(),
             endpoints: addresses.split(',').map(String::from).collect(),
+            first_endpoint,
             served_at: Instant::now().into(),
             trusted,
             succession: Mutex::default(),
@@ -316,7 +324,7 @@ async fn describe(
     cluster.map_err(|status| refusal(&status).unwrap_or_else(|| unreachable(status)))
 }
 
-fn is_sequencer(node: &api::Node) -> bool {
+pub(crate) fn is_sequencer(node: &api::Node) -> bool {
     matches!(node.group, Some(api::node::Group::Lane(_)))
 }
 
@@ -366,7 +374,10 @@ impl Client {
 }
 
 /// Runs [`MAX_CONNECTING`] tasks at a time, not counting those that have taken longer than `patience`.
-async fn join_paced<Task: Future>(tasks: Vec<Task>, patience: Duration) -> Vec<Task::Output> {
+pub(crate) async fn join_paced<Task: Future>(
+    tasks: Vec<Task>,
+    patience: Duration,
+) -> Vec<Task::Output> {
     let slots = &Semaphore::new(MAX_CONNECTING);
     let run = |task| async move {
         let (slot, mut task) = (slots.acquire().await, pin!(task));
@@ -384,7 +395,18 @@ impl Credentials {
     /// A channel to one node, which connects when it is first used. It does not send the token.
     /// `identity` is from [`api::Cluster::addressed_as`].
     pub fn channel(&self, identity: &str, node: &api::Node) -> Result<NodeChannel, Error> {
-        Ok(NodeChannel::to(identity, &node.name, endpoint(&node.address, self)?.connect_lazy()))
+        Ok(NodeChannel::to(
+            identity,
+            &node.name,
+            endpoint(self.address_of(node), self)?.connect_lazy(),
+        ))
+    }
+
+    /// For a node that passes on a call, which has its own token and addressee. The caller checks who answers.
+    pub fn forwarding_channel(&self, address: &str) -> Result<NodeChannel, Error> {
+        let endpoint =
+            endpoint(address, self)?.initial_stream_window_size(FORWARDED_WINDOW_BYTES as u32);
+        Ok(NodeChannel::to_anyone(endpoint.connect_lazy()))
     }
 }
 

@@ -1,14 +1,14 @@
 //! `lockstep status`: asks every node at once how it is.
 //!
 //! People get one screen whatever the cluster's size, and scripts get everything. A node that does
-//! not answer is listed as not serving.
+//! not answer is listed as not serving. If that would make the cluster unavailable, such nodes are first asked through the endpoint.
 
 mod screen;
 
 use std::{collections::BTreeSet, time::Duration};
 
 use lockstep_client::{Error, NodeReport, api::node::Group};
-use lockstep_console::Overview;
+use lockstep_console::{Health, Overview};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
@@ -53,11 +53,21 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     };
     let mut stored = Stored::default();
     let (reports, others, overview, unstored) = loop {
-        let reports = client.statuses(args.timeout).await;
+        let mut reports = client.statuses(args.timeout).await;
         let others = client.other_nodes(&reports, args.timeout).await;
-        let overview = Overview::of(&client.latest_cluster(), &reports, &others);
+        let mut overview = Overview::of(&client.latest_cluster(), &reports, &others);
+        let mut out_of_reach = 0;
+        if overview.health == Health::Unavailable {
+            out_of_reach = client.ask_silent_through_endpoint(&mut reports, args.timeout).await;
+            overview = Overview::of(&client.latest_cluster(), &reports, &others);
+        }
         let unstored = stored.first_lacking(&reports);
         if (overview.is_whole() && unstored.is_none()) || !is_patient() {
+            if out_of_reach > 0 {
+                note(format_args!(
+                    "{out_of_reach} nodes answered only through the endpoint, and not at their own addresses"
+                ));
+            }
             break (reports, others, overview, unstored);
         }
         sleep(POLL_INTERVAL).await;

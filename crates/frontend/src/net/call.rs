@@ -17,6 +17,7 @@ use axum::{
 };
 use bytes::Bytes;
 use lockstep_api::{Addressee, MAX_MESSAGE_BYTES, NODE_HEADER};
+use lockstep_model::NodeId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
 
@@ -30,6 +31,7 @@ use crate::{
     net::{
         body::{self, Chunks, Unreceived},
         connection::{Connection, Site},
+        forwarding::{self, FORWARDED_BYTES},
         http2::{SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES},
     },
     services::http,
@@ -120,12 +122,21 @@ pub fn start(
     let was_stranger = connection.is_stranger();
     let mut client = None;
     let wanted = head.headers.get(NODE_HEADER).map(|it| Addressee::parse(it.as_bytes()));
+    let target = wanted.as_ref().and_then(|it| forwarding::target(frontend, &head, it));
+    // Any node of the cluster may forward a call.
+    let wanted =
+        wanted.map(|it| if target.is_some() { Addressee::new(&it.cluster, "") } else { it });
     let (identity, addressed) = wanted.map(|it| frontend.answer_to(&it, head.uri.path())).unzip();
     let admitted = addressed.transpose().and_then(|_| guard::admit(frontend, &head, encrypted));
     let verdict = admitted.and_then(|grant| match grant {
         Some(grant) => {
             let seen = crate::relay::history::seen_by(&head.headers);
-            admit(&connection, client.insert(connection.client(grant, seen)), &mut head)
+            admit(
+                &connection,
+                client.insert(connection.client(grant, seen)),
+                &mut head,
+                target.is_some(),
+            )
         }
         None => admit_without_token(&connection, &head),
     });
@@ -141,7 +152,13 @@ pub fn start(
             client.map(|client| head.extensions.insert(client));
             (Some(payment), Ok(head))
         }
-        Err(denial) => (pay_for_refusal(&connection, &tenancy), Err(denial.reply_to(&head))),
+        Err(denial) => {
+            let refusal = match target {
+                Some(_) => forwarding::refusal(frontend, &denial.message),
+                None => denial.reply_to(&head),
+            };
+            (pay_for_refusal(&connection, &tenancy), Err(refusal))
+        }
     };
     let must_move = was_stranger && connection.has_own_worker();
     let call = Arc::new(Call { connection, is_stream, account, _payment, _tenancy: tenancy });
@@ -152,13 +169,13 @@ pub fn start(
         }
         // Boxed, because a task keeps the size of its largest state even if the call is refused.
         let mut response = match verdict {
-            Ok(head) => Box::pin(call.route(head, body)).await,
+            Ok(head) => Box::pin(call.route(head, body, target)).await,
             Err(refusal) => call.refuse(refusal, call.chunks(body)),
         };
         if let Some(identity) = identity {
-            response
-                .headers_mut()
-                .insert(NODE_HEADER, identity.to_string().try_into().expect("it is printable"));
+            // A forwarded response has named its sender already.
+            let identity = identity.to_string().try_into().expect("it is printable");
+            response.headers_mut().entry(NODE_HEADER).or_insert(identity);
         }
         call.send(response)
     }
@@ -168,6 +185,7 @@ fn admit(
     connection: &Connection,
     client: &mut Client,
     head: &mut Parts,
+    is_forwarded: bool,
 ) -> Result<Payment, Denial> {
     let (site, errand) = (&connection.site, guard::errand(head, client.is_admin()));
     let is_settled = connection.settle(&client.tenancy);
@@ -179,7 +197,7 @@ fn admit(
     } else if !is_settled {
         connection.note_administrator();
     }
-    if !is_stream(head.uri.path()) {
+    if !is_stream(head.uri.path()) && !is_forwarded {
         client.tenancy.attempts.take_from(&head.headers)?;
     }
     if is_turned_away {
@@ -188,7 +206,7 @@ fn admit(
     is_authorised?;
     spelling::check(head)?;
     headers::check(head)?;
-    let mut bytes = CALL_BYTES + header_bytes(head);
+    let mut bytes = CALL_BYTES + header_bytes(head) + usize::from(is_forwarded) * FORWARDED_BYTES;
     if is_stream(head.uri.path()) {
         bytes += STREAM_BYTES;
         head.extensions.insert(StreamRoom(Semaphore::new(UNSENT_BYTES).into()));
@@ -258,7 +276,7 @@ impl Call {
         (!body.is_end_stream()).then(|| Chunks::within(self.connection.site.limits.body_time, body))
     }
 
-    async fn route(self: &Arc<Self>, head: Parts, body: Body) -> Response {
+    async fn route(self: &Arc<Self>, head: Parts, body: Body, target: Option<NodeId>) -> Response {
         let site = &self.connection.site;
         let body = match Kind::of(head.uri.path()) {
             Kind::Stream { is_endless: true } => body,
@@ -279,6 +297,10 @@ impl Call {
                 },
             },
         };
+        if let Some(target) = target {
+            let forwarded = self.connection.onward.forward(&site.frontend, target, head, body);
+            return Box::pin(forwarded).await;
+        }
         // A gRPC call is checked again where its message is received.
         if let Some(client) = head.extensions.get::<Client>()
             && let Err(denial) =

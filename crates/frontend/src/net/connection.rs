@@ -42,7 +42,9 @@ use tower::BoxError;
 use crate::{
     Client, Frontend,
     net::{
-        call, http2,
+        call,
+        forwarding::Onward,
+        http2,
         inlet::Inlets,
         socket::{Flow, Socket},
         tables::Tables,
@@ -118,6 +120,7 @@ pub struct Connection {
     backlog: Arc<Backlog>,
     flow: Arc<Flow>,
     pub inlets: Inlets,
+    pub onward: Onward,
     /// Where it comes from. See [`source_of`](crate::net::serve::source_of).
     pub source: IpAddr,
     home: OnceLock<Home>,
@@ -154,6 +157,7 @@ impl Connection {
             site,
             backlog,
             flow: Arc::default(),
+            onward: Onward::default(),
             inlets: Inlets::default(),
             source,
             home: OnceLock::new(),

@@ -3,6 +3,7 @@
 pub mod body;
 pub mod call;
 pub mod connection;
+pub mod forwarding;
 pub mod fragments;
 pub mod framing;
 pub mod http2;
