@@ -34,11 +34,11 @@ func Connect(ctx context.Context, endpoints string, config Config) (*Client, err
 		return nil, err
 	}
 	asked := time.Now()
-	cluster, err := describe(ctx, endpoints, dial)
+	cluster, endpoint, err := describe(ctx, endpoints, dial)
 	if err != nil {
 		return nil, err
 	}
-	routes, err := openRoutes(cluster, dial)
+	routes, err := openRoutes(cluster, chooseWay(ctx, dial, endpoint, cluster))
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ type Config struct {
 	Zone string
 }
 
-type dialer func(address string) (*grpc.ClientConn, error)
+type dialer func(address string, more ...grpc.DialOption) (*grpc.ClientConn, error)
 
 func (config Config) dialer(endpoints string) (dialer, error) {
 	if config.CA == "" {
@@ -75,8 +75,8 @@ func (config Config) dialer(endpoints string) (dialer, error) {
 	if token := strings.TrimSpace(strings.TrimPrefix(config.Token, byteOrderMark)); token != "" && config.CA != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(token)))
 	}
-	return func(address string) (*grpc.ClientConn, error) {
-		return grpc.NewClient("passthrough:///"+address, options...)
+	return func(address string, more ...grpc.DialOption) (*grpc.ClientConn, error) {
+		return grpc.NewClient("passthrough:///"+address, append(more, options...)...)
 	}, nil
 }
 
@@ -127,12 +127,13 @@ func bare(endpoint string) string {
 	return strings.TrimSuffix(strings.TrimSpace(endpoint), "/")
 }
 
-// describe asks all the endpoints at once, and believes the first to answer.
-func describe(ctx context.Context, endpoints string, dial dialer) (*pb.Cluster, error) {
+// describe asks all the endpoints at once, and believes the first to answer. It also gives that one.
+func describe(ctx context.Context, endpoints string, dial dialer) (*pb.Cluster, string, error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	type reply struct {
 		cluster *pb.Cluster
+		address string
 		err     error
 	}
 	addresses := strings.Split(endpoints, ",")
@@ -141,24 +142,24 @@ func describe(ctx context.Context, endpoints string, dial dialer) (*pb.Cluster, 
 		go func(address string) {
 			address = bare(address)
 			if _, _, err := net.SplitHostPort(address); err != nil {
-				replies <- reply{nil, fmt.Errorf("`%s` is not HOST:PORT", address)}
+				replies <- reply{nil, address, fmt.Errorf("`%s` is not HOST:PORT", address)}
 				return
 			}
 			conn, err := dial(address)
 			if err != nil {
-				replies <- reply{nil, err}
+				replies <- reply{nil, address, err}
 				return
 			}
 			defer conn.Close()
 			cluster, err := pb.NewLockstepClient(conn).Describe(ctx, &pb.DescribeRequest{})
-			replies <- reply{cluster, err}
+			replies <- reply{cluster, address, err}
 		}(address)
 	}
 	var why *pb.Answer
 	for range addresses {
 		reply := <-replies
 		if reply.err == nil {
-			return reply.cluster, nil
+			return reply.cluster, reply.address, nil
 		}
 		if why.GetStatus() != pb.Status_STATUS_REFUSED {
 			why = answerFor(reply.err, nil)
@@ -168,5 +169,5 @@ func describe(ctx context.Context, endpoints string, dial dialer) (*pb.Cluster, 
 		message := fmt.Sprintf("cannot reach a cluster at %s: %s", endpoints, why.Reason.Message)
 		why = verdict(pb.Status_STATUS_REFUSED, "unreachable", message, true)
 	}
-	return nil, failure(why, nil)
+	return nil, "", failure(why, nil)
 }

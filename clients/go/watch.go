@@ -169,7 +169,7 @@ func (rs *routes) seek(endpoints []string) {
 		case <-time.After(seekInterval):
 		}
 		if rs.isLost() {
-			if cluster, err := describe(rs.named(rs.open, ""), endpoints[turn%len(endpoints)], rs.dial); err == nil {
+			if cluster, _, err := describe(rs.named(rs.open, ""), endpoints[turn%len(endpoints)], rs.dial); err == nil {
 				_ = rs.follow(cluster)
 			}
 		}

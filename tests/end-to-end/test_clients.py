@@ -242,6 +242,29 @@ def test_lanes(case: str, two_lanes: Cluster, command: list[str]) -> None:
     tell(case, two_lanes, command)
 
 
+def behind_balancer(cluster: Cluster, command: list[str]) -> list[str]:
+    if subprocess.call(["unshare", "-rn", "true"]):
+        pytest.skip("it needs a network namespace")
+    ports = [it["address"].rpartition(":")[2] for it in cluster.nodes.values() if "lane" in it]
+    return [sys.executable, str(ROOT / "tests/end-to-end/balancer.py"), ",".join(ports), *command]
+
+
+def test_one_address_is_enough(command: list[str]) -> None:
+    with running("--partitions", "2", "--lanes", "1", "--secure") as cluster:
+        for case in (
+            "an id takes effect once and keeps its first answer",
+            "a read of bounded age shows what its client has written",
+            "under load, sequencers are paused and killed, and every write happens once",
+        ):
+            tell(case, cluster, behind_balancer(cluster, command))
+
+
+def test_status_does_not_take_nodes_out_of_reach_for_down() -> None:
+    with running("--partitions", "1", "--lanes", "1") as cluster:
+        status = behind_balancer(cluster, [str(cluster.program), "status", "--wait", "--endpoint"])
+        subprocess.check_call([*status, cluster.endpoint], stdout=subprocess.DEVNULL)
+
+
 def test_format_18_gives_a_read_of_bounded_age_a_strict_answer(command: list[str]) -> None:
     read = {"op": "read", "keys": ["{ann}/a"], "max_age_ms": 60_000}
     old = ROOT / "target/old/886f6d45/lockstep"

@@ -12,6 +12,7 @@ import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { known } from "./operation.js";
 
 export const NODE_HEADER = "lockstep-node";
+const FORWARD_HEADER = "lockstep-forward";
 const DESCRIBE_TIMEOUT_MS = 5000;
 
 export interface ConnectOptions {
@@ -31,6 +32,8 @@ export interface Access {
   /** Trusts what the CA's file holds now. */
   tls?: () => SecureContext;
   authorization?: string;
+  /** The one address at which every node is called, if their own are out of reach. */
+  via?: string;
 }
 
 export async function readAccess(options: ConnectOptions): Promise<Access> {
@@ -82,9 +85,12 @@ export class Node extends Connection {
   /** Whom the calls are for. Any other node refuses them. */
   readonly #addressee: string | undefined;
   readonly #authorization: string | undefined;
+  readonly #isForwarded: boolean;
 
-  constructor(address: string, { tls, authorization }: Access, addressee?: string) {
-    super(address, tls);
+  constructor(address: string, { tls, authorization, via }: Access, addressee?: string) {
+    const forwarder = addressee?.startsWith("@") ? undefined : via;
+    super(forwarder ?? address, tls);
+    this.#isForwarded = forwarder !== undefined;
     this.#addressee = addressee;
     this.#authorization = authorization;
   }
@@ -121,6 +127,7 @@ export class Node extends Connection {
       ":path": `/${method.parent.typeName}/${method.name}`,
       authorization: this.#authorization,
       [NODE_HEADER]: this.#addressee,
+      [FORWARD_HEADER]: this.#isForwarded ? "1" : undefined,
       ...more,
     };
     const received = (bytes: Buffer) => replied(fromBinary<Output>(method.output, bytes));
@@ -140,25 +147,22 @@ export function answerFor({ code, details, trailers }: Ending): pb.Answer {
     : unknown("disconnected", details);
 }
 
-/** Asks all the endpoints at once, and believes the first to answer. */
+/** Asks all the endpoints at once, and believes the first to answer. Also gives that one. */
 export async function describe(
   endpoints: string,
   access: Access,
   { inBackground, addressee }: { inBackground?: boolean; addressee?: string } = {},
-): Promise<pb.Cluster> {
+): Promise<[pb.Cluster, string]> {
   if (endpoints.includes("https://") && !access.tls) {
     const message = "an https:// endpoint needs the cluster's CA: set LOCKSTEP_CA";
     throw failure(refused("invalid", message, { retryable: false }));
   }
   const nodes: Node[] = [];
-  async function ask(address: string): Promise<pb.Cluster> {
+  async function ask(address: string): Promise<[pb.Cluster, string]> {
     const node = new Node(address, access, addressee);
     nodes.push(node);
-    return node.ask(
-      pb.Lockstep.method.describe,
-      {},
-      { timeoutMs: DESCRIBE_TIMEOUT_MS, inBackground },
-    );
+    const asking = { timeoutMs: DESCRIBE_TIMEOUT_MS, inBackground };
+    return [await node.ask(pb.Lockstep.method.describe, {}, asking), address];
   }
   try {
     return await Promise.any(endpoints.split(",").map(ask));

@@ -189,7 +189,7 @@ export class Routes {
         if (!this.isOpen || this.#all.some((route) => !route.behind)) continue;
         const addressee = addresseeOf("", this.#cluster);
         await describe(endpoint, this.#access, { inBackground: true, addressee })
-          .then((cluster) => this.#follow(cluster))
+          .then(([cluster]) => this.#follow(cluster))
           .catch(() => {});
       }
     }

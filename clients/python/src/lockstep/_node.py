@@ -22,6 +22,7 @@ DESCRIBE_TIMEOUT_S = 5
 # Nodes take longer than this to restart.
 STATE_INTERVAL_S = 0.125
 NODE_HEADER = "lockstep-node"
+FORWARD_HEADER = "lockstep-forward"
 CLOSED = "the connection was closed"
 OPTIONS = (
     ("grpc.max_receive_message_length", MAX_MESSAGE_BYTES),
@@ -46,6 +47,8 @@ class Access:
         self._pem = self._ca.read_bytes() if self._ca else b""
         token = (token or "").removeprefix("\ufeff").strip()
         self.metadata = (("authorization", f"Bearer {token}"),) if token and ca else ()
+        # The one address at which every node is called, if their own are out of reach.
+        self.via: str | None = None
 
     def read_ca(self) -> bytes | None:
         """What the file holds now, or last held. None is for an open cluster."""
@@ -61,8 +64,8 @@ class Node:
     """A connection to one node. Its calls raise `grpc.aio.AioRpcError`."""
 
     def __init__(self, address: str, access: Access, addressee: str | None = None) -> None:
-        # TLS follows from the CA alone, and not from a scheme.
-        self._address = address.strip().rpartition("://")[2].removesuffix("/")
+        via = access.via if addressee and not addressee.startswith("@") else None
+        self._address = bare(via or address)
         self._access = access
         self._channel: grpc.aio.Channel | None = None
         # What the channel was made for: the places, and the CA.
@@ -70,6 +73,7 @@ class Node:
         self._has_answered = self.is_closed = False
         # Whom the calls are for. Any other node refuses them.
         named = [(NODE_HEADER, addressee)] if addressee else []
+        named += [(FORWARD_HEADER, "1")] if via else []
         self._metadata = (*access.metadata, *named)
         _fork.open_nodes.add(self)
 
@@ -194,6 +198,11 @@ class Node:
             await channel.close(None)
 
 
+def bare(address: str) -> str:
+    """TLS follows from the CA alone, and not from a scheme."""
+    return address.strip().rpartition("://")[2].removesuffix("/")
+
+
 def addressee_of(name: str, cluster: pb.Cluster) -> str:
     return f"{name}@{cluster.identity or cluster.id.encode().hex()}"
 
@@ -226,16 +235,18 @@ def answer_for(error: grpc.aio.AioRpcError) -> pb.Answer:
     return verdict(pb.STATUS_UNKNOWN, "disconnected", message)
 
 
-async def describe(endpoints: str, access: Access, addressee: str | None = None) -> pb.Cluster:
-    """Asks all the endpoints at once, and believes the first to answer."""
+async def describe(
+    endpoints: str, access: Access, addressee: str | None = None
+) -> tuple[pb.Cluster, str]:
+    """Asks all the endpoints at once, and believes the first to answer. Also gives that one."""
     if "https://" in endpoints and access.read_ca() is None:
         message = "an https:// endpoint needs the cluster's CA: set LOCKSTEP_CA"
         raise failure(verdict(pb.STATUS_REFUSED, "invalid", message, retryable=False))
 
-    async def ask(address: str) -> pb.Cluster | pb.Answer:
+    async def ask(address: str) -> tuple[pb.Cluster, str] | pb.Answer:
         node = Node(address, access, addressee)
         try:
-            return await node.describe(DESCRIBE_TIMEOUT_S)
+            return await node.describe(DESCRIBE_TIMEOUT_S), bare(address)
         except grpc.aio.AioRpcError as error:
             return answer_for(error)
         finally:
@@ -245,7 +256,7 @@ async def describe(endpoints: str, access: Access, addressee: str | None = None)
     failures: dict[pb.Status, pb.Answer] = {}
     try:
         for next_reply in asyncio.as_completed(asked):
-            if isinstance(reply := await next_reply, pb.Cluster):
+            if isinstance(reply := await next_reply, tuple):
                 return reply
             failures[reply.status] = reply
     finally:

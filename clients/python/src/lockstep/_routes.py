@@ -143,7 +143,8 @@ class Routes:
             if all(route.behind for route in self._all.values()):
                 with suppress(Error):
                     any_node = addressee_of("", self._cluster)
-                    self._follow(await describe(endpoint, self.access, any_node))
+                    cluster, _ = await describe(endpoint, self.access, any_node)
+                    self._follow(cluster)
 
     async def _watch(self, route: Route) -> None:
         try:

@@ -1,0 +1,86 @@
+// Reaching every node through the endpoint: a load balancer, a tunnel or a published port.
+//
+// Each call still names its node, and whichever node gets it passes it on. That costs a hop, so a
+// client does so only if, as it connects, the first lane answers that way and not directly.
+
+package lockstep
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"lockstep.invalid/lockstep.git/clients/go/internal/pb"
+)
+
+const (
+	forwardHeader = "lockstep-forward"
+	probeTimeout  = 3 * time.Second
+	// How long the nodes' own addresses are tried alone, and again once the endpoint has worked.
+	headStart = 500 * time.Millisecond
+)
+
+// chooseWay says how to reach the nodes of the cluster that the endpoint has described.
+func chooseWay(ctx context.Context, direct dialer, endpoint string, cluster *pb.Cluster) dialer {
+	for _, node := range cluster.Nodes {
+		if node.Address == endpoint {
+			return direct
+		}
+	}
+	forwarded := func(string, ...grpc.DialOption) (*grpc.ClientConn, error) {
+		return direct(endpoint, grpc.WithPerRPCCredentials(forwarding{}))
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	probe := make(chan bool, 1)
+	go func() {
+		probe <- firstLaneAnswers(ctx, direct, cluster)
+		close(probe)
+	}()
+	isDirect := func() bool {
+		select {
+		case hasAnswered := <-probe:
+			return hasAnswered
+		case <-time.After(headStart):
+			return false
+		}
+	}
+	if isDirect() || !firstLaneAnswers(ctx, forwarded, cluster) || isDirect() {
+		return direct
+	}
+	return forwarded
+}
+
+func firstLaneAnswers(ctx context.Context, dial dialer, cluster *pb.Cluster) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	answers, asked := make(chan bool, zones), 0
+	for _, node := range cluster.Nodes {
+		if _, isSequencer := node.Group.(*pb.Node_Lane); !isSequencer || asked == zones {
+			continue
+		}
+		asked++
+		go func(node *pb.Node) {
+			named := metadata.AppendToOutgoingContext(ctx, nodeHeader, node.Name+"@"+identityOf(cluster))
+			_, _, err := describe(named, node.Address, dial)
+			answers <- err == nil
+		}(node)
+	}
+	for ; asked > 0; asked-- {
+		if <-answers {
+			return true
+		}
+	}
+	return false
+}
+
+// forwarding adds its header to every call.
+type forwarding struct{}
+
+func (forwarding) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{forwardHeader: "1"}, nil
+}
+
+func (forwarding) RequireTransportSecurity() bool { return false }
