@@ -19,6 +19,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [a quicker build](quick-build.md) | RocksDB in a program of its own, and no profile in the repository |
 | [where the time goes](where-the-time-goes.md) | each stage and machine at Kestrel's peak, beside its limit |
 | [packed replicas](packed-replicas.md) | many replicas in one process, on as few threads as keep up |
+| [containers and load balancers](containers-and-balancers.md) | memory limits, the delay before a stop, and calls that a node forwards |
 | [outside the core](outside-the-core.md) | what a trade costs the sequencers, the API and the client: compressing once, naps, and what is left |
 | [trailing replicas](trailing.md) | one pipeline, the hedge, and how a wrong loan is found and undone |
 | [thirty machines](thirty-machines.md) | what the fleet showed, and which switches helped |
