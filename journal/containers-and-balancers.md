@@ -33,4 +33,6 @@ No client worked through a tunnel, and `status` said that the majority was lost.
 
 The forwarder's own refusals are all `UNAVAILABLE`. If a proxy repeats a call, and the forwarder refused the second copy as overloaded, the client would take that for proof of no effect. The price is that a revoked token looks like an outage.
 
+The first version failed its test when the leader was paused: a client's connections to the other two sequencers could both pass through the paused one, and requests timed out after 9 s. A forwarded connection is now dialled again when a status poll gets no answer.
+
 A client chooses its way once, so that a failure on the direct way never moves load onto a forwarder. The cost of the hop has not been measured.

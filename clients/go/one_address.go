@@ -7,10 +7,14 @@ package lockstep
 
 import (
 	"context"
+	"net"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"lockstep.invalid/lockstep.git/clients/go/internal/pb"
 )
@@ -30,7 +34,9 @@ func chooseWay(ctx context.Context, direct dialer, endpoint string, cluster *pb.
 		}
 	}
 	forwarded := func(string, ...grpc.DialOption) (*grpc.ClientConn, error) {
-		return direct(endpoint, grpc.WithPerRPCCredentials(forwarding{}))
+		link := &forwarding{}
+		return direct(endpoint, grpc.WithPerRPCCredentials(link), grpc.WithContextDialer(link.dial),
+			grpc.WithUnaryInterceptor(link.hangUpIfSilent))
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -76,11 +82,34 @@ func firstLaneAnswers(ctx context.Context, dial dialer, cluster *pb.Cluster) boo
 	return false
 }
 
-// forwarding adds its header to every call.
-type forwarding struct{}
+// forwarding is one connection to the endpoint.
+type forwarding struct {
+	socket atomic.Pointer[net.Conn]
+}
 
-func (forwarding) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+func (*forwarding) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
 	return map[string]string{forwardHeader: "1"}, nil
 }
 
-func (forwarding) RequireTransportSecurity() bool { return false }
+func (*forwarding) RequireTransportSecurity() bool { return false }
+
+func (link *forwarding) dial(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		link.socket.Store(&socket)
+	}
+	return socket, err
+}
+
+// hangUpIfSilent has the endpoint dialled again after a poll without an answer, since the silent
+// node may be the one that forwards.
+func (link *forwarding) hangUpIfSilent(ctx context.Context, method string, request, reply any,
+	conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	err := invoke(ctx, method, request, reply, conn, options...)
+	if method == pb.Lockstep_GetStatus_FullMethodName && status.Code(err) == codes.DeadlineExceeded {
+		if socket := link.socket.Swap(nil); socket != nil {
+			(*socket).Close()
+		}
+	}
+	return err
+}

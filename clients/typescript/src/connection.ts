@@ -136,6 +136,12 @@ export class Connection {
     return end;
   }
 
+  /** Fails the open calls. The next one dials again. */
+  protected hangUp(): void {
+    this.#link?.socket.destroy();
+    this.#link?.session.destroy();
+  }
+
   close(): void {
     this.isClosed = true;
     for (const cancel of this.#calls) cancel();

@@ -106,6 +106,8 @@ export class Node extends Connection {
       const timer = setTimeout(() => {
         reject(new CallError({ code: Code.DEADLINE_EXCEEDED, details: "no answer came in time" }));
         cancel();
+        // The silent node may be the one that forwards.
+        if (this.#isForwarded && method.name === pb.Lockstep.method.getStatus.name) this.hangUp();
       }, timeoutMs);
       if (inBackground) timer.unref();
       const cancel = this.send<Output>(method, encoded, headers, resolve, (ending) => {

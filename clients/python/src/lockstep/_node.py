@@ -65,7 +65,7 @@ class Node:
 
     def __init__(self, address: str, access: Access, addressee: str | None = None) -> None:
         via = access.via if addressee and not addressee.startswith("@") else None
-        self._address = bare(via or address)
+        self._address, self._is_forwarded = bare(via or address), bool(via)
         self._access = access
         self._channel: grpc.aio.Channel | None = None
         # What the channel was made for: the places, and the CA.
@@ -176,7 +176,14 @@ class Node:
 
     async def status(self, timeout_s: float) -> pb.NodeStatus:
         await self._locate(timeout_s)
-        status = await self.call("Lockstep/GetStatus", pb.StatusRequest(), pb.NodeStatus, timeout_s)
+        request = pb.StatusRequest()
+        try:
+            status = await self.call("Lockstep/GetStatus", request, pb.NodeStatus, timeout_s)
+        except grpc.aio.AioRpcError as error:
+            # The silent node may be the one that forwards, so the next poll dials again.
+            if self._is_forwarded and error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                self._basis = None
+            raise error.with_traceback(None) from None
         self._has_answered = True
         return status
 
