@@ -1,7 +1,7 @@
 // Reaching every node through the endpoint: a load balancer, a tunnel or a published port.
 //
 // Each call still names its node, and whichever node gets it passes it on. That costs a hop, so a
-// client does so only if, as it connects, the first lane answers that way and not directly.
+// client does so only if, as it connects, a few sequencers answer that way and not directly.
 
 package lockstep
 
@@ -42,7 +42,7 @@ func chooseWay(ctx context.Context, direct dialer, endpoint string, cluster *pb.
 	defer cancel()
 	probe := make(chan bool, 1)
 	go func() {
-		probe <- firstLaneAnswers(ctx, direct, cluster)
+		probe <- anyAnswers(ctx, direct, cluster, probeTimeout+2*headStart)
 		close(probe)
 	}()
 	isDirect := func() bool {
@@ -53,26 +53,29 @@ func chooseWay(ctx context.Context, direct dialer, endpoint string, cluster *pb.
 			return false
 		}
 	}
-	if isDirect() || !firstLaneAnswers(ctx, forwarded, cluster) || isDirect() {
+	if isDirect() || !anyAnswers(ctx, forwarded, cluster, probeTimeout) || isDirect() {
 		return direct
 	}
 	return forwarded
 }
 
-func firstLaneAnswers(ctx context.Context, dial dialer, cluster *pb.Cluster) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+// anyAnswers asks a sequencer in each zone, and of different lanes if there are several.
+func anyAnswers(ctx context.Context, dial dialer, cluster *pb.Cluster, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	answers, asked := make(chan bool, zones), 0
+	var sequencers []*pb.Node
 	for _, node := range cluster.Nodes {
-		if _, isSequencer := node.Group.(*pb.Node_Lane); !isSequencer || asked == zones {
-			continue
+		if _, isSequencer := node.Group.(*pb.Node_Lane); isSequencer {
+			sequencers = append(sequencers, node)
 		}
-		asked++
+	}
+	answers, asked := make(chan bool, zones), 0
+	for ; asked < zones && asked < len(sequencers); asked++ {
 		go func(node *pb.Node) {
 			named := metadata.AppendToOutgoingContext(ctx, nodeHeader, node.Name+"@"+identityOf(cluster))
 			_, _, err := describe(named, node.Address, dial)
 			answers <- err == nil
-		}(node)
+		}(sequencers[4*asked%len(sequencers)])
 	}
 	for ; asked > 0; asked-- {
 		if <-answers {

@@ -17,8 +17,8 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 
-# Below the ports of the tests' clusters.
-FRONT_PORT = 7000
+# By default, no node of a test's cluster has it.
+FRONT_PORT = int(os.environ.get("FRONT_PORT", 7000))
 SET_FLAGS, UP_AND_RUNNING = 0x8914, 0x41
 
 

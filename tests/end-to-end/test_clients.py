@@ -261,8 +261,14 @@ def test_one_address_is_enough(command: list[str]) -> None:
 
 def test_status_does_not_take_nodes_out_of_reach_for_down() -> None:
     with running("--partitions", "1", "--lanes", "1") as cluster:
-        status = behind_balancer(cluster, [str(cluster.program), "status", "--wait", "--endpoint"])
-        subprocess.check_call([*status, cluster.endpoint], stdout=subprocess.DEVNULL)
+        status = behind_balancer(
+            cluster, [str(cluster.program), "status", "--wait=60", "--endpoint"]
+        )
+        # The second is a tunnel whose near end has a node's own address.
+        for port in 7000, cluster.port:
+            env = cluster.env | {"FRONT_PORT": str(port)}
+            said = subprocess.check_output([*status, cluster.endpoint], env=env, text=True)
+            assert "6 of 6 nodes serving" in said
 
 
 def test_format_18_gives_a_read_of_bounded_age_a_strict_answer(command: list[str]) -> None:

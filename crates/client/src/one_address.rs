@@ -1,7 +1,7 @@
 //! Reaching every node through the endpoint, which may be a load balancer, a tunnel or a published port.
 //!
 //! Each call still names its node, and whichever node gets it passes it on. That costs a hop, so a client does so only if,
-//! as it connects, the first lane answers that way and not at its own addresses.
+//! as it connects, a few sequencers answer that way and not at their own addresses.
 
 use std::{pin::pin, time::Duration};
 
@@ -32,21 +32,23 @@ pub(crate) async fn choose_way(
         return direct;
     }
     let forwarded = direct.through(endpoint);
-    let mut is_direct = pin!(first_lane_answers(direct.clone(), cluster).fuse());
+    let mut is_direct =
+        pin!(any_answers(direct.clone(), cluster, PROBE_TIMEOUT + 2 * HEAD_START).fuse());
     let must_forward = timeout(HEAD_START, &mut is_direct).await != Ok(true)
-        && first_lane_answers(forwarded.clone(), cluster).await
+        && any_answers(forwarded.clone(), cluster, PROBE_TIMEOUT).await
         && (is_direct.is_terminated() || timeout(HEAD_START, is_direct).await != Ok(true));
     if must_forward { forwarded } else { direct }
 }
 
-async fn first_lane_answers(credentials: Credentials, cluster: &api::Cluster) -> bool {
+/// Asks a sequencer in each zone, and of different lanes if there are several.
+async fn any_answers(credentials: Credentials, cluster: &api::Cluster, patience: Duration) -> bool {
     let ask = async |node| {
         let channel = credentials.channel(&cluster.addressed_as(), node).map_err(drop)?;
         let mut stub = Stub::new(credentials.sign(channel));
-        within(PROBE_TIMEOUT, stub.describe(api::DescribeRequest {})).await.map_err(drop)
+        within(patience, stub.describe(api::DescribeRequest {})).await.map_err(drop)
     };
     let mut asks = Vec::new();
-    for node in cluster.nodes.iter().filter(|it| is_sequencer(it)).take(3) {
+    for node in cluster.nodes.iter().filter(|it| is_sequencer(it)).cycle().step_by(4).take(3) {
         asks.push(Box::pin(ask(node)));
     }
     !asks.is_empty() && select_ok(asks).await.is_ok()

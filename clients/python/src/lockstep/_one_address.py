@@ -1,7 +1,7 @@
 """Reaching every node through the endpoint: a load balancer, a tunnel or a published port.
 
 Each call still names its node, and whichever node gets it passes it on. That costs a hop, so a
-client does so only if, as it connects, the first lane answers that way and not directly.
+client does so only if, as it connects, a few sequencers answer that way and not directly.
 """
 
 import asyncio
@@ -23,14 +23,14 @@ async def choose_way(direct: Access, endpoint: str, cluster: pb.Cluster) -> Acce
         return direct
     forwarded = copy.copy(direct)
     forwarded.via = endpoint
-    probe = asyncio.create_task(first_lane_answers(direct, cluster))
+    probe = asyncio.create_task(any_answers(direct, cluster, PROBE_TIMEOUT_S + 2 * HEAD_START_S))
 
     async def is_direct() -> bool:
         await asyncio.wait([probe], timeout=HEAD_START_S)
         return probe.done() and probe.result()
 
     try:
-        if await is_direct() or not await first_lane_answers(forwarded, cluster):
+        if await is_direct() or not await any_answers(forwarded, cluster, PROBE_TIMEOUT_S):
             return direct
         return direct if await is_direct() else forwarded
     finally:
@@ -38,11 +38,13 @@ async def choose_way(direct: Access, endpoint: str, cluster: pb.Cluster) -> Acce
         await asyncio.wait([probe])
 
 
-async def first_lane_answers(access: Access, cluster: pb.Cluster) -> bool:
+async def any_answers(access: Access, cluster: pb.Cluster, timeout_s: float) -> bool:
+    """Asks a sequencer in each zone, and of different lanes if there are several."""
+
     async def ask(info: pb.Node) -> bool:
         node = Node(info.address, access, addressee_of(info.name, cluster))
         try:
-            await node.describe(PROBE_TIMEOUT_S)
+            await node.describe(timeout_s)
         except grpc.aio.AioRpcError:
             return False
         finally:
@@ -50,7 +52,7 @@ async def first_lane_answers(access: Access, cluster: pb.Cluster) -> bool:
         return True
 
     sequencers = [it for it in cluster.nodes if it.HasField("lane")]
-    asked = [asyncio.create_task(ask(it)) for it in sequencers[:3]]
+    asked = [asyncio.create_task(ask(it)) for it in (sequencers * 3)[:9:4]]
     try:
         for has_answered in asyncio.as_completed(asked):
             if await has_answered:

@@ -97,14 +97,15 @@ fn a_node_that_listens_without_its_name_says_that_the_name_does_not_resolve() {
 fn a_stopping_node_is_unready_and_serves_until_its_delay_is_over() {
     let site = Site::new();
     let _up = site.up("up --dir shop --port PORT --partitions 1 --lanes 1");
+    let port = ClusterFile::load(&site.path("shop/cluster.toml")).unwrap().nodes[0].api_port();
     site.signal("seq-0-0", Signal::KILL);
     eventually(|| site.has_ended("seq-0-0"));
     let mut node = site.spawn("node --dir shop --name seq-0-0 --stop-delay 3600");
-    eventually(|| get(site.port, "/readyz").contains("200 OK"));
+    eventually(|| get(port, "/readyz").contains("200 OK"));
 
     rustix::process::kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
-    eventually(|| get(site.port, "/readyz").contains("it is about to stop"));
-    eventually(|| get(site.port, "/v1/keys/a").contains("committed"));
+    eventually(|| get(port, "/readyz").contains("it is about to stop"));
+    eventually(|| get(port, "/v1/keys/a").contains("committed"));
     site.expect(8, "status --wait 0.5");
     assert!(node.0.try_wait().unwrap().is_none());
     assert!(node.stop(Signal::TERM));
