@@ -54,7 +54,7 @@ With three pipelines, a wrong loan spoiled one replica of its host, which the ot
 
 So an epoch is vouched for in the whole cluster or not at all, checkpoints wait for that, and an alarm sends every replica back. The wait is bounded, since a partition with one replica vouches for nothing.
 
-Not covered: a wrong renewal whose loan is right, a flip in a sequencer, an active replica that dies between a wrong loan and its report, and a second wrong loan within 10 s of an alarm. Change logs keep what was written before the alarm.
+Not covered: a wrong renewal whose loan is right, a flip in a sequencer, an active replica that dies between a wrong loan and its report, a report that is lost while the replica keeps its sequencer, and a second wrong loan within 10 s of an alarm. Change logs keep what was written before the alarm.
 
 ## Wrong guesses
 

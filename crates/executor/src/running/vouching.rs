@@ -6,9 +6,11 @@
 //! A partition that is down, or has one replica left, vouches for nothing. So the wait is bounded. It is brief if the
 //! next checkpoint is due, and briefer still while work waits for one checkpoint after another.
 
+use std::collections::VecDeque;
+
 use lockstep_model::{
-    Epoch, Event, Time,
-    message::{Digests, Up},
+    Epoch, Event, NodeId, Time,
+    message::{Digests, OutputDigest, Up},
 };
 
 use super::Running;
@@ -28,9 +30,26 @@ pub struct Vouching {
     released_at: Time,
     reported_at: Time,
     was_active: bool,
+    /// The digests that it has lately reported as an active replica, with when, and the sequencer that last got a report.
+    recent: VecDeque<(Time, (Epoch, OutputDigest))>,
+    reported_to: Option<NodeId>,
 }
 
 impl Vouching {
+    /// A sequencer that the replica has left may never have passed its reports on, so the next one gets them again.
+    fn keep_and_repeat(&mut self, report: &mut Digests, to: NodeId, context: &Context) {
+        let (now, span) = (context.now, context.tuning.path.wait_for_vouching);
+        let (repeats, earlier) = (self.reported_to.replace(to) != Some(to), self.recent.len());
+        if report.was_active {
+            self.recent.extend(report.by_epoch.iter().map(|&it| (now, it)));
+        }
+        if repeats && earlier > 0 {
+            report.by_epoch.splice(..0, self.recent.iter().take(earlier).map(|it| it.1));
+            report.was_active = true;
+        }
+        while self.recent.pop_front_if(|it| now - it.0 > span).is_some() {}
+    }
+
     pub fn hold(&mut self, checkpoint: Work) {
         self.held = Some((checkpoint, self.borrowed_through));
     }
@@ -84,10 +103,9 @@ impl Running {
                 (Vec::from_iter(history.sums().open().map(|it| it.0)), history.complete());
             let by_epoch = self.scheduler.exchange_mut().digests.take_finished(open.into_iter());
             let (was_active, is_unproven) = (self.vouching.was_active, self.probation.is_some());
-            context.send(
-                self.subscription.dispatcher(),
-                Up::Digests(Digests { by_epoch, complete, was_active, is_unproven }),
-            );
+            let mut report = Digests { by_epoch, complete, was_active, is_unproven };
+            self.vouching.keep_and_repeat(&mut report, self.subscription.dispatcher(), context);
+            context.send(self.subscription.dispatcher(), Up::Digests(report));
             self.vouching.reported_at = now;
             self.vouching.was_active &= !self.scheduler.exchange().digests.is_empty();
         }

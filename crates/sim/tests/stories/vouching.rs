@@ -7,7 +7,7 @@ use lockstep_model::{
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Wait};
-use lockstep_sim::{MS, SECOND, Scenario, World};
+use lockstep_sim::{MS, Micros, SECOND, Scenario, World};
 
 const TOPOLOGY: Topology = Topology { lanes: 2, partitions: 3 };
 
@@ -36,8 +36,17 @@ fn stir(world: &mut World, source: &str, tag: &str) {
 /// One replica of partition 0 has a wrong row. Partition 1 borrows it, and partition 2 borrows what that has made of it.
 /// Gives the world once every replica has the serial run's state again, and that replica.
 fn lend_a_wrong_row(zones_from_leader: u32) -> (World, NodeId) {
+    lend_before(|_, _| {}, zones_from_leader, (Duration::from_millis(20), SECOND / 2))
+}
+
+/// Likewise, but `mishap` follows the loans at once, and replicas may be wrong for `tainted_us`.
+fn lend_before(
+    mishap: impl Fn(&mut World, NodeId),
+    zones_from_leader: u32,
+    (checkpoint_interval, tainted_us): (Duration, Micros),
+) -> (World, NodeId) {
     let mut scenario = Scenario { request_gap_us: 3600 * SECOND, ..Scenario::calm(1, TOPOLOGY) };
-    scenario.settings.checkpoint_interval = Duration::from_millis(20);
+    scenario.settings.checkpoint_interval = checkpoint_interval;
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
@@ -50,7 +59,7 @@ fn lend_a_wrong_row(zones_from_leader: u32) -> (World, NodeId) {
         [0, 1, 2].map(|it| world.tag_on(PartitionId(it), "coins").to_string());
     let mutations = vec![Mutation::Put((&*first).into(), "a price".into())];
     save(&mut world, Vec::new(), Op::Update { checks: Vec::new(), mutations });
-    world.run_for(SECOND);
+    world.run_for(SECOND + checkpoint_interval.as_micros() as Micros);
 
     let zone = world.lane_leader(LaneId(0)).unwrap().zone().plus(zones_from_leader);
     let rotten = NodeId::Replica(PartitionId(0), zone);
@@ -58,9 +67,10 @@ fn lend_a_wrong_row(zones_from_leader: u32) -> (World, NodeId) {
     world.crash(rotten, MS);
     world.run_for(2 * SECOND);
 
-    world.expect_wrong_loan(SECOND / 2);
+    world.expect_wrong_loan(tainted_us);
     stir(&mut world, &first, &second);
     stir(&mut world, &format!("{second}a"), &third);
+    mishap(&mut world, rotten);
     world.run_for(3 * SECOND);
     world.settle();
     assert!(world.tally().counters.get(Event::CopiesDiffered) > 0);
@@ -82,4 +92,14 @@ fn a_wrong_loan_that_has_spread_over_two_partitions_is_undone_in_all_their_repli
 fn a_wrong_loan_that_nobody_took_stops_only_its_own_replica() {
     let (world, _) = lend_a_wrong_row(1);
     assert_eq!(world.tally().counters.get(Event::RolledBack), 0);
+}
+
+#[test]
+fn a_wrong_loan_is_undone_though_its_lanes_leader_dies_with_the_lenders_report() {
+    let kill_leader = |world: &mut World, _| {
+        let leader = world.lane_leader(LaneId(0)).unwrap();
+        world.kill(leader, SECOND);
+    };
+    let (world, _) = lend_before(kill_leader, 0, (Duration::from_secs(5), 2 * SECOND));
+    assert!(world.tally().counters.get(Event::RolledBack) >= 8);
 }
