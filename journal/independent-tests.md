@@ -256,3 +256,40 @@ An independent test, by a model, read the tests that only their authors had chan
 | `damaged_log_tail.py` | It never met an overlapping record, and nor could the promise check's blanked block | Both follow such records. Two more cases blank one on slow disks. With the check of the durable end removed, the script fails in the first of them, where the older cases before it pass |
 | `wide_reads.rs` | Its bound grew with the number of runs | At most two runs |
 | H11 in `skew.rs` | Within the guarantees, which let lent keys wait. But only 2 of 12 draws show it, so most changes of the protocol would have passed for a fix | It tries up to 23 draws. The passing story beside it still rests on one draw, and so fails on about one new draw in six |
+
+## Trailing replicas, diversion, transfers by files, reads and cohorts
+
+An independent test, by a model, on four busy cores. The builds lay between `8e9bbc96` and `48f29eb9`. On the last, which had all the features and the fix below, `slots`, `CASE=transfers` and the book ran once more, and held.
+
+| Promise | Run | Result |
+|---|---|---|
+| the older promises | the promise check: `seeds` twice, `packed`, `slots`, `folders`, `archives`, `deputies`, `absent` | held. Only `absent` and one `seeds` had both strict reads outside the log and transfers by files |
+| a transfer loses no row | `crossfire.py`, `CASE=transfers`: 16 empty or old disks, most with the third replica down, and kills, pauses and cuts at both ends. 29,000 writes | held. The stores had at most 40 MB, so few faults fell within a copy |
+| nor does a power cut | `CASE=power`: eight cuts that drop unsynced bytes, five within 30 ms of a transfer's end. 6,300 writes | held |
+| a strict read shows every saved write, a bounded one keeps its bounds, and a diverted batch runs once | `CASE=order`, twice: slow disks, clocks an hour ahead, and leaders, refuges and active replicas paused, cut off or killed. 6,800 writes, 36,000 reads, 17,000 diverted batches | held. Only the second run had strict reads outside the log. All writes had ids |
+| cohorts give the serial results, and a revoked token reads nothing | `book_through_reshapes.py`: two tokens on one book, through an upgrade from `fcd08019`, packing, four resizes, two changes of lanes, and pauses. 22,700 orders, 20,500 reads | held. Its 24 callers got 350 to 540 orders a second with one lane, and 100 to 200 with three |
+| a wrong loan is undone | the simulator's story, with one more fault just after the loan | **broken** |
+
+Both scripts replay every answer by position. They found nothing, so they were taken back: see the commit "Record what clients get beside transfers, diversion and cohorts".
+
+**A wrong loan was missed whenever its lender's report was.** The two trailing replicas agree, so their word vouches for the epoch, though the borrowers took the active replica's rows.
+With checkpoints every 5 s:
+
+| Just after the loan | Before | Now |
+|---|---|---|
+| the lane's leader is killed | wrong rows stay | undone. An active replica repeats its last 2 s of digests to each sequencer that it turns to |
+| the leader is paused for 1 s | the borrower's replicas come to differ | undone |
+| both trailing replicas are paused for 1 s | undone | undone |
+| the lender is paused for 1 s | the borrower's replicas come to differ. Their repair was not followed | the same |
+| the lender's link to its leader drops one way, for 0.1 or 1 s | wrong rows stay | the same |
+| the lender is killed | two of the borrower's replicas outvote the third, which stops as corrupt | the same |
+
+What is left needs a silent change of memory, which the guarantees assume away, and they now name it. To close it, the leader would have to sum the row sets that it passes on.
+
+| Changed test | Verdict |
+|---|---|
+| `a_call_whose_keys_keep_changing…` | As strict. The moves use another gateway, and a story in `cohorts.rs` has the case of the same one |
+| `a_recon_query_stops_gathering…` | As strict. In the old order the first prefix now covers the others, so the limit would not be reached |
+| `a_replica_that_cannot_run…` | As strict |
+| `the_quicker_follower_succeeds_a_dead_leader` | It had lost its only check of trades. It now demands that all commit once the heir leads |
+| `lateness_and_overload_do_not_multiply…` | Looser in proportion: 12 frames over at most 27, for a quarter over at most 60. Its absolute bound is lower, so it stays |

@@ -422,6 +422,7 @@ fn the_quicker_follower_succeeds_a_dead_leader() {
         market.world.kill(leader, FOR_GOOD);
         market.world.run_for(300 * MS);
         assert_eq!(market.leader(1), quick);
+        assert_eq!(market.trade(300 * MS).uncommitted, 0);
     }
 }
 
