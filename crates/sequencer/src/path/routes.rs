@@ -107,9 +107,17 @@ impl Routes {
         members.filter_map(|it| it.standing(now, tuning)).any(|it| it.is_full_of_epochs)
     }
 
-    /// The members of `lane` that take this sequencer's parts.
-    pub fn subscribers(&self, lane: LaneId, now: Time) -> impl Iterator<Item = NodeId> + use<> {
-        let members = self.routes[lane.index()].members.map(|it| now < it.subscribed_until);
+    /// The members of `lane` that take this sequencer's parts, and perhaps all that do not trail.
+    pub fn subscribers(
+        &self,
+        lane: LaneId,
+        adds_prompt: bool,
+        now: Time,
+    ) -> impl Iterator<Item = NodeId> + use<> {
+        let members = self.routes[lane.index()].members.map(|it| {
+            now < it.subscribed_until
+                || (adds_prompt && it.standing.is_some_and(|(it, _)| !it.trails))
+        });
         let (is_own, own_zone) = (lane == self.lane, self.zone);
         let takes =
             move |zone: &Zone| if is_own { *zone == own_zone } else { members[zone.index()] };
@@ -294,7 +302,7 @@ mod tests {
         let (mut routes, start) = (routes_in(Zone(0)), at(0) + tuning().path.lease);
         let after = |millis| start + std::time::Duration::from_millis(millis);
         [10, 20].into_iter().for_each(|it| routes.hear_subscription(OTHER, Zone(1), after(it)));
-        let subscribers = |now| routes.subscribers(OTHER, now).collect::<Vec<_>>();
+        let subscribers = |now| routes.subscribers(OTHER, false, now).collect::<Vec<_>>();
         assert_eq!(subscribers(after(19)), [NodeId::Sequencer(OTHER, Zone(1))]);
         assert_eq!(subscribers(after(20)), []);
     }
