@@ -131,7 +131,8 @@ impl Running {
         }
         let is_due = wishes != self.wished.0
             || context.now - self.wished.1 >= context.settings.report_interval;
-        if is_due && wishes != Wishes::default() && self.impediment(context.now).is_none() {
+        // Not only while it serves: both trailing replicas may keep a backlog, and the move would lapse each time.
+        if is_due && wishes != Wishes::default() && self.staleness(context.now).is_none() {
             context.send(self.subscription.dispatcher(), Up::Wishes(wishes.clone()));
             self.wished = (wishes, context.now);
         }
