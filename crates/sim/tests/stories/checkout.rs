@@ -772,7 +772,7 @@ fn a_sequencer_that_hears_epochs_late_does_not_spare_a_token_its_rests() {
 /// share of a slow disk has loaded them all.
 fn lock_a_player_for_long(world: &mut World) {
     for replica in TOPOLOGY.replicas() {
-        world.slow_down(replica, Slowness::Disk(400 * MS), 10 * SECOND);
+        world.slow_down(replica, Slowness::Disk(800 * MS), 10 * SECOND);
     }
     let cold = (0..4000).map(|number| format!("{{archive{number}}}"));
     send(world, OTHER, VIA, read(cold.chain(["{victim}".into()]).map(Access::read).collect()));

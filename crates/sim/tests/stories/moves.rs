@@ -237,6 +237,11 @@ fn a_fee_wallet_moves_under_deposits() {
         };
         let source = shop.world.config().placement.partition_of_slot(slot);
         let [target, payers] = [1, 2].map(|steps| PartitionId((source.0 + steps) % 3));
+        // A gateway that trails would propose a change to the configuration before last.
+        let head = shop.world.head();
+        shop.world.demand("the gateway knows that the last move has ended", |world| {
+            world.sequencer_status(GATEWAY).is_some_and(|it| it.epoch >= head)
+        });
         shop.world.move_slots(GATEWAY, [slot].into_iter().collect(), target);
         shop.run_for(2 * round * MS, pay);
         for zone in Zone::ALL {

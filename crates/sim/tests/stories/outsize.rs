@@ -100,14 +100,15 @@ fn bulk_rows_are_moved_again_if_a_write_of_more_has_made_their_move_lapse() {
         let put = |row| Mutation::Put(format!("{{t1}}!bulk/{batch}/{row}").into(), "x".into());
         commit(world, (0..rows).map(put).collect());
     };
-    (0..20).for_each(|batch| write(&mut world, batch, 800));
+    (0..30).for_each(|batch| write(&mut world, batch, 800));
     let slot = Slot::of_key(b"{t1}");
     let target = PartitionId(1 - world.config().placement.partition_of_slot(slot).0);
     let begin = |world: &mut World| world.move_slots(VIA, [slot].into_iter().collect(), target);
     world.heal();
     begin(&mut world);
     world.run_for(25 * SECOND);
-    write(&mut world, 20, 800);
+    assert_ne!(world.config().placement.partition_of_slot(slot), target, "it has ended already");
+    write(&mut world, 30, 800);
     Zone::ALL.into_iter().for_each(|zone| world.pause(NodeId::Replica(target, zone), 2 * SECOND));
     world.demand_end_of_moves();
     assert_ne!(world.config().placement.partition_of_slot(slot), target, "it has not lapsed");
