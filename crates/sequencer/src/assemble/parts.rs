@@ -152,7 +152,11 @@ impl Parts {
         }
         let timers = if self.is_replay { tuning.replayed_parts } else { tuning.parts };
         let holders = self.holders(context);
-        let fresh = if self.pulled_last { Pull::AT_ONCE } else { Pull::after_grace(now, &timers) };
+        // A source sends what it has held back once it hears that this follower has stopped trailing.
+        let owed_at =
+            context.trail.prompt_since().map_or(now, |it| now.max(it + context.tuning.round_trip));
+        let fresh =
+            if self.pulled_last { Pull::AT_ONCE } else { Pull::after_grace(owed_at, &timers) };
         let (pull, first_missing) = self.pull.get_or_insert((fresh, first));
         if first > std::mem::replace(first_missing, first) {
             pull.progressed();

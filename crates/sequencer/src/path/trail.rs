@@ -20,6 +20,7 @@ pub struct Trail {
     /// The role is at least that until this time: `Active`, and `Prompt`.
     active_until: Time,
     prompt_until: Time,
+    trailed_until: Time,
     /// The last epoch that trailing replicas may have, and the one that will be at the next release.
     released: Epoch,
     next: (Epoch, Time),
@@ -36,7 +37,14 @@ pub enum Role {
 impl Trail {
     pub fn new(now: Time) -> Trail {
         let (released, next) = (Epoch(0), (Epoch(0), now));
-        Trail { role: Role::Active, active_until: now, prompt_until: now, released, next }
+        Trail {
+            role: Role::Active,
+            active_until: now,
+            prompt_until: now,
+            trailed_until: now,
+            released,
+            next,
+        }
     }
 
     pub fn is_active(&self) -> bool {
@@ -45,6 +53,11 @@ impl Trail {
 
     pub fn is_trailing(&self) -> bool {
         self.role == Role::Trailing
+    }
+
+    /// When a follower that is prompt last trailed.
+    pub fn prompt_since(&self) -> Option<Time> {
+        (self.role == Role::Prompt).then_some(self.trailed_until)
     }
 
     pub fn released(&self) -> Epoch {
@@ -63,6 +76,9 @@ impl Trail {
     /// Takes the role that is `needed` now. A former leader stays active until its successor's replicas have caught
     /// up. Each change of role takes a broadcast, so a follower that has had a caller expects more.
     pub fn take_role(&mut self, needed: Role, now: Time, tuning: &PathTuning) {
+        if self.is_trailing() {
+            self.trailed_until = now;
+        }
         match needed {
             Role::Active => self.active_until = now + tuning.trail,
             Role::Prompt => self.prompt_until = now + tuning.lease,
