@@ -350,9 +350,12 @@ fn with_backlogs(counts: [usize; 2], checkpoints_hang_us: [Micros; 2]) -> World 
     for (lane, span_us) in (0..).zip(checkpoints_hang_us) {
         replicas_of(lane).into_iter().for_each(|it| world.hang_checkpoints(it, span_us));
     }
+    // A small backlog would be copied forward while lane 0's log fills, as often as the draw has it, and take lane 1's log.
+    let early = counts[1].min(200);
+    pile_up(&mut world, lane(1)[0], &fed_by(1), early);
     pile_up(&mut world, lane(0)[0], &fed_by(0), counts[0]);
     pile_up(&mut world, lane(0)[0], &fed_by(1), 600 - counts[0]);
-    pile_up(&mut world, lane(1)[0], &fed_by(1), counts[1]);
+    pile_up(&mut world, lane(1)[0], &fed_by(1), counts[1] - early);
     world
 }
 
