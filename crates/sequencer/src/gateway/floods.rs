@@ -162,6 +162,7 @@ impl Gateway {
         let Some(line) = self.full_lines.iter_mut().find(|it| is_it(it)) else { return false };
         let keys = &mut line.flood.keys;
         keys.extend(key.filter(|key| keys.len() < MAX_KEYS && !keys.contains(key)));
+        self.admission.flooded_keys.extend(key.filter(|key| keys.contains(key)));
         line.work_per_request = charge.work_per_request(submission, gate).max(1).into();
         (line.excess, line.long_at) = (line.excess + usize::from(charge.count), now);
         !is_for_recall && key.is_none_or(|key| line.flood.keys.contains(&key))
@@ -204,6 +205,8 @@ impl Gateway {
             line.long_at = if free < all / 2 { context.now } else { line.long_at };
             context.now - line.long_at < context.tuning.sequencer.admission.max_throttle_wait
         });
+        self.admission.flooded_keys =
+            lines.iter().flat_map(|it| it.flood.keys.iter().copied()).collect();
         self.full_lines = lines;
     }
 }
