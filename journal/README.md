@@ -439,3 +439,4 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R44. While partition 0 was down, status understated the backup's lag](bugs/r44-lag-without-partition-0.md)
 - [L38. A bucket that took no deletions gave a backup that could not be restored](bugs/l38-undeletable-bucket.md)
 - [H93. S3's passing errors ended a restore, or a backup's start](bugs/h93-s3-passing-errors.md)
+- [Stories that failed once the redesigns were merged](bugs/stories-after-the-redesigns.md)
