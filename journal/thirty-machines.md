@@ -61,7 +61,7 @@ At 95% crossing nothing was refused any more, with a p99 of 114 ms. Of 1.5M/s, 1
 
 ## The third visit: `a35ddc24`
 
-[The report](../docs/performance.md#thirty-machines) has these runs. Each visit had other machines, so only large differences count, and no change's own gain was measured here.
+[The earlier figures](earlier-figures.md#thirty-machines-on-a35ddc24) have these runs. Each visit had other machines, so only large differences count, and no change's own gain was measured here.
 
 | | `a6335d4b` | `a35ddc24` |
 |---|---|---|
