@@ -1,7 +1,7 @@
 //! Runs the real program, in a temporary folder and on ports that nobody else is using.
 
 use std::{
-    io::{BufRead, BufReader, read_to_string},
+    io::{BufRead, BufReader, Write, read_to_string},
     net::{TcpStream, UdpSocket},
     path::PathBuf,
     process::{Child, Command, Stdio},
@@ -198,4 +198,16 @@ pub fn eventually(mut holds: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "it never happened");
         thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Sends a node an HTTP request, whose [`answer`] can be read later.
+pub fn send(node: &Value, line: &str, body: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(node["address"].as_str().unwrap()).unwrap();
+    write!(stream, "{line} HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    stream
+}
+
+pub fn answer(stream: TcpStream) -> Value {
+    let reply = read_to_string(stream).unwrap();
+    serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap()
 }

@@ -15,22 +15,11 @@ use lockstep_api::{
 use lockstep_model::Topology;
 use lockstep_sequencer::Refusal;
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::harness::{Running, Site, eventually};
+use crate::harness::{Running, Site, answer, eventually, send};
 
 const MARKETPLACE: &[u8] = include_bytes!("../../../../examples/marketplace/marketplace.wasm");
-
-fn send(node: &Value, line: &str, body: &str) -> TcpStream {
-    let mut stream = TcpStream::connect(node["address"].as_str().unwrap()).unwrap();
-    write!(stream, "{line} HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
-    stream
-}
-
-fn answer(stream: TcpStream) -> Value {
-    let reply = read_to_string(stream).unwrap();
-    serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap()
-}
 
 fn up_with_ids_kept_for_2_s(site: &Site, flags: &str) -> Running {
     assert!(site.up(&format!("up --dir first {flags}")).stop(Signal::INT));

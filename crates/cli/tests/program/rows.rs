@@ -11,8 +11,9 @@ use std::{
 use lockstep_model::store::{StateStore, View};
 use lockstep_storage::TableStore;
 use rustix::process::Signal;
+use serde_json::json;
 
-use crate::harness::{Running, Site, eventually};
+use crate::harness::{Running, Site, answer, eventually, send};
 
 const VICTIM: &str = "rep-0-0";
 
@@ -111,7 +112,12 @@ fn verify_fails_on_a_changed_or_missing_row_that_nobody_has_read() {
 #[test]
 fn differing_results_make_the_replicas_check_their_rows() {
     let (mut victim, _up, site) = cluster_with(vanish_with_witness);
-    await_words(&mut victim, &["results differed", "the stored rows hash to"], || _ = owner(&site));
+    await_words(&mut victim, &["results differed", "the stored rows hash to"], || {
+        // With a deadline, a read goes through the log, and so runs on all three replicas.
+        let node = site.node("seq-0-0");
+        let read = json!({"keys": ["sword"], "sent_after_ms": node["log_time_ms"]});
+        answer(send(&node, "POST /v1/read", &read.to_string()));
+    });
     site.expect(0, "verify --timeout 120");
 }
 
