@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, read_to_string},
     path::Path,
     sync::mpsc,
     thread,
@@ -112,10 +112,13 @@ fn verify_fails_on_a_changed_or_missing_row_that_nobody_has_read() {
 #[test]
 fn differing_results_make_the_replicas_check_their_rows() {
     let (mut victim, _up, site) = cluster_with(vanish_with_witness);
-    await_words(&mut victim, &["results differed", "the stored rows hash to"], || {
+    await_words(&mut victim, &["results differed", "do not match its hash"], || {
         // With a deadline, a read goes through the log, and so runs on all three replicas.
         let node = site.node("seq-0-0");
-        let read = json!({"keys": ["sword"], "sent_after_ms": node["log_time_ms"]});
+        let reply = read_to_string(send(&node, "GET /v1/keys/other", "")).unwrap();
+        let log_time = reply.lines().find_map(|it| it.strip_prefix("lockstep-log-time-ms: "));
+        let Some(log_time) = log_time.map(|it| it.parse::<u64>().unwrap()) else { return };
+        let read = json!({"keys": ["sword"], "sent_after_ms": log_time});
         answer(send(&node, "POST /v1/read", &read.to_string()));
     });
     site.expect(0, "verify --timeout 120");
