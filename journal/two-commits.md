@@ -90,7 +90,7 @@ Now all lanes' gaps are pulled at once, and the first request goes to all three 
 
 With syncs of 50 ms, in turn with the program before on a busy host, the median was 181 and 165 ms against 180 and 169. A lost epoch leader still costs one election.
 
-Still open: on the real fleet a zone's loss cost 114 ms, but **its return refused 47,000 trades.** Eight lanes had an election within 0.6 s, since their live leaders went silent while they served the returning nodes.
+Still open: on the real fleet a zone's loss cost 114 ms, but **[its return](returning-zone.md) refused 47,000 trades.** Eight lanes had an election within 0.6 s, since their live leaders went silent while they served the returning nodes.
 
 ## Regions
 
