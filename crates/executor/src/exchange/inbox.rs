@@ -37,7 +37,7 @@ use lockstep_model::{
     slice::{LoanId, LoanUse, RowSet},
 };
 pub use requests::{Ask, Route, Wanted};
-use requests::{Backoff, LastAnswer, LastLate};
+use requests::{LastAnswer, LastLate};
 use room::{Offer, Pool, is_small};
 use shelves::Shelves;
 use smallvec::SmallVec;
@@ -68,7 +68,6 @@ pub struct Inbox {
     /// Added to their grace while the replica trails. Its row sets are late when the active replicas are, and it
     /// would only ask replicas that wait as well.
     pub patience: Duration,
-    backoff: Backoff,
     /// Probes are paced by a token bucket. Each takes this long to pay for, and all are paid for by then.
     pub probe_cost: Duration,
     probes_paid_at: Time,
@@ -147,10 +146,7 @@ impl Inbox {
     /// When to ask for the row sets of a task that is admitted now. In a replay nobody will send them unasked.
     #[inline]
     pub fn first_pull(&self, now: Time, replaying: bool) -> Pull {
-        if replaying {
-            return Pull::AT_ONCE;
-        }
-        Pull::after_grace(now + self.patience + self.backoff.extra, &self.timers)
+        if replaying { Pull::AT_ONCE } else { Pull::after_grace(now + self.patience, &self.timers) }
     }
 
     /// Notes that an admitted task needs a row set.
@@ -208,9 +204,6 @@ impl Inbox {
                 && (awaited.pull.has_asked() || awaited.pull.due() <= now)
             {
                 self.came_late.insert(awaited.from, now);
-                if awaited.pull.has_asked() {
-                    self.backoff.grow(now, &self.timers);
-                }
                 if !is_small(bytes.len()) {
                     self.last_late =
                         Some(LastLate { epoch: id.epoch, bytes: bytes.len(), at: now });

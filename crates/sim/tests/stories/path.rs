@@ -514,21 +514,6 @@ fn lateness_and_overload_do_not_multiply_a_sequencers_frames() {
     }
 }
 
-/// All the lane's replicas are as slow, so no sibling can help.
-#[test]
-fn a_lane_that_is_only_late_is_not_flooded_with_probes() {
-    let mut market = Market::open(scenario());
-    let replicas = Vec::from_iter(TOPOLOGY.replicas());
-    let is_lane_1 = |node: &NodeId| matches!(*node, NodeId::Replica(it, _) if TOPOLOGY.dispatcher_of(it) == LaneId(1));
-    for node in replicas.into_iter().filter(is_lane_1) {
-        market.world.slow_down(node, Slowness::Links(100 * MS), FOR_GOOD);
-    }
-    market.trade(SECOND);
-    let late = market.trade(2 * SECOND);
-    assert_eq!(late.uncommitted, 0, "{late}");
-    assert!(late.count(Event::RowSetsWanted) < late.waits_us.len() as u64 / 2, "{late}");
-}
-
 /// The replica is in the pipeline of the leaders, who have the callers.
 fn leaders_replica(market: &Market) -> NodeId {
     let lane = TOPOLOGY.dispatcher_of(PartitionId(1));

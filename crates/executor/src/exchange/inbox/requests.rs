@@ -16,16 +16,12 @@
 //! If those fell behind, all probes would time out and be sent again. So a sender gets one probe for all that is
 //! due, and the more senders have been probed, the longer the next probes wait.
 //!
-//! A lane whose leader is overloaded is late with all its row sets, and a probe costs it more than the row set does.
-//! So the grace period grows while the row sets that were probed for then come unasked.
-//!
 //! Invariant: the open requests, of all senders together, are for at most `max_requested_bytes`.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
-    Epoch, NodeId, PartitionId, PullTimers, Time, Zone, message::Want, slice::LoanId,
-    tuning::ExecutorTuning,
+    Epoch, NodeId, PartitionId, Time, Zone, message::Want, slice::LoanId, tuning::ExecutorTuning,
 };
 
 use super::{Awaited, Inbox, Needs, room::is_small};
@@ -71,31 +67,6 @@ pub struct LastLate {
     pub at: Time,
 }
 
-/// What is added to the grace period because probes have been needless.
-#[derive(Default)]
-pub struct Backoff {
-    pub extra: Duration,
-    changed: Time,
-}
-
-impl Backoff {
-    /// Doubles, unless the row set may have been expected before the last change.
-    pub(super) fn grow(&mut self, now: Time, timers: &PullTimers) {
-        if now - self.changed > timers.grace + self.extra {
-            self.extra = (2 * self.extra).max(timers.timeout).min(timers.max_timeout);
-            self.changed = now;
-        }
-    }
-
-    /// Halves after a time without a needless probe.
-    fn shrink(&mut self, now: Time, timers: &PullTimers) {
-        if !self.extra.is_zero() && now - self.changed > 2 * (timers.grace + timers.max_timeout) {
-            self.extra = if self.extra > timers.timeout { self.extra / 2 } else { Duration::ZERO };
-            self.changed = now;
-        }
-    }
-}
-
 impl Ask {
     pub fn want(self) -> Want {
         match self {
@@ -126,7 +97,6 @@ impl Inbox {
         tuning: &ExecutorTuning,
         needs_of: impl Fn(TaskId) -> Needs,
     ) -> Wanted {
-        self.backoff.shrink(now, &self.timers);
         self.await_overdue_shelves(now);
         self.hand_out_room(oldest_open, now, needs_of);
         self.end_lost_requests(now);
