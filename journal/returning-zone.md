@@ -10,7 +10,8 @@ On thirty machines at 400,000 trades a second, packed, zone 0 was killed for 6 s
 | `4644d930`, on other machines | 64 to 114 | 47,412 |
 | `307a79af` | 230 to 500 | 95,640, in five seconds |
 
-**One cause is mended, and the return's is not.** The change has not been run on real machines.
+**Neither is mended.** `11d4fc92` addressed the first, and was reverted: with it four other stories failed, untraced, and the rig's results were mixed. It has not run on real machines.
+The stories were `a_backlog_of_deposits_drains_when_it_fills_the_task_queues`, `large_loans_stay_within_the_sent_logs_bound`, `they_pass_it_if_both_tokens_declare_their_timers_keys_too` and `drawn_scenarios_with_tiny_sent_logs_pass`.
 
 ## While the zone was down
 
@@ -25,7 +26,7 @@ With [one pipeline](trailing.md), nothing covers for such a leader. But the clus
 
 A sender was already spared probes while its late row sets kept coming. With 200 partitions a pair exchanges three row sets a second, so that rule hardly ever applied.
 
-Now a replica's [grace period doubles](../crates/executor/src/exchange/inbox/requests.rs) when a row set that it probed for then comes unasked. It grows by 400 ms at most, and halves each 0.9 s after that.
+In that commit, a replica's grace period doubles when a row set that it probed for then comes unasked. It grows by 400 ms at most, and halves each 0.9 s after that.
 The price is that a row set which is really lost in such a time is asked for that much later.
 
 In the story `a_lane_that_is_only_late_is_not_flooded_with_probes`, the row sets asked for in 2 s fell from 6,124 to 317. The rig, with `fleet --players 400000 --thin 2 --slowdown 1.5 --settle 2 --seconds 3 --fail zone --fail-at 0.5`:
@@ -33,9 +34,9 @@ In the story `a_lane_that_is_only_late_is_not_flooded_with_probes`, the row sets
 | | Median; p99 in ms | Relayed frames a second | Refusals, which the clients sent again |
 |---|---|---|---|
 | seed 2, before | 105; 1,149 | 27,200 | 2 |
-| seed 2, now | 78; 317 | 4,600 | 0 |
+| seed 2, with it | 78; 317 | 4,600 | 0 |
 | seed 3, before | 215; 1,813 | 29,200 | 62,000 |
-| seed 3, now | 84; 1,600 | 20,600 | 433,000 |
+| seed 3, with it | 84; 1,600 | 20,600 | 433,000 |
 
 In seed 3 one lane's survivors lose 51% and 60% of their time, and cannot carry its load at all. Its refusals rose, and why is not known.
 
