@@ -1,14 +1,16 @@
-"""Prints what this machine has spent so far, as a line of JSON each second."""
+"""Prints what this machine has spent so far, as a line of JSON for each period."""
 
 import argparse
 import json
 import os
+import shutil
 import time
-import urllib.request
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+
+from ask import get
 
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 NAP_S = 0.002
@@ -43,10 +45,18 @@ def thread_totals(pids: Path) -> Counter[str]:
     return totals
 
 
+def levels(pids: Path) -> dict[str, int]:
+    """The bytes that the nodes have in memory, and that are used on their disk."""
+    pages = 0
+    for file in pids.glob("*-*.pid"):
+        with suppress(OSError):
+            pages += int(Path("/proc", file.read_text().strip(), "statm").read_text().split()[1])
+    return {"memory": pages * os.sysconf("SC_PAGE_SIZE"), "disk": shutil.disk_usage(pids).used}
+
+
 def sequencer_status(api: str) -> dict[str, Any]:
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with suppress(OSError), direct.open(f"http://{api}/v1/status", timeout=1) as answer:
-        status = json.load(answer)
+    with suppress(OSError):
+        status = json.loads(get(api, "/v1/status"))
         return {field: status[field] for field in STATUS_FIELDS}
     return {}
 
@@ -63,16 +73,21 @@ def lateness_ms(until: float) -> list[float]:
 def main() -> None:
     flags = argparse.ArgumentParser(description=__doc__)
     flags.add_argument("--seconds", type=int, required=True)
+    flags.add_argument(
+        "--every", type=int, default=1, help="seconds, of which it naps for the last"
+    )
     flags.add_argument("--api", help="the address of this machine's sequencer")
     flags.add_argument("--pids", type=Path, help="a folder with NAME.pid for each node")
     args = flags.parse_args()
     began = time.monotonic()
-    for second in range(1, args.seconds + 1):
+    for second in range(args.every, args.seconds + 1, args.every):
+        time.sleep(max(0, began + second - 1 - time.monotonic()))
         reading = {
             "late_ms": lateness_ms(began + second),
             "time": time.time(),
             "cores": os.cpu_count(),
             "machine": machine_totals(),
+            "levels": levels(args.pids) if args.pids else {},
             "threads": thread_totals(args.pids) if args.pids else {},
             "sequencer": sequencer_status(args.api) if args.api else {},
         }
