@@ -16,11 +16,11 @@ if [ "${1:-}" = --check ]; then
     trap 'rm -r "$out"' EXIT
     mkdir -p "$out/go" "$out/python/src" "$out/typescript/src"
 fi
-proto=lockstep/v1/lockstep.proto feed=lockstep/v1/feed.proto
+proto=lockstep/v1/lockstep.proto feed=lockstep/v1/feed.proto watch=lockstep/v1/watch.proto
 module=$(cd clients/go && go list -m)
-go_options="module=$module,M$proto=$module/internal/pb,M$feed=$module/internal/pb"
+go_options="module=$module,M$proto=$module/internal/pb,M$feed=$module/internal/pb,M$watch=$module/internal/pb"
 PATH="$GOBIN:$PWD/clients/typescript/node_modules/.bin:$PATH"
-protoc="target/python/bin/python -m grpc_tools.protoc -I proto $proto $feed"
+protoc="target/python/bin/python -m grpc_tools.protoc -I proto $proto $feed $watch"
 $protoc --go_out="$go_options:$out/go" --go-grpc_out="$go_options:$out/go" \
     --es_out="target=ts,import_extension=js:$out/typescript/src"
 $protoc lockstep/v1/tokens.proto --python_out="$out/python/src" --pyi_out="$out/python/src"

@@ -12,6 +12,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             "lockstep/v1/backup.proto",
             "lockstep/v1/config.proto",
             "lockstep/v1/feed.proto",
+            "lockstep/v1/watch.proto",
         ],
         ["../../proto"],
     )?;
