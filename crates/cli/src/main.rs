@@ -22,6 +22,7 @@ mod output;
 mod pasting;
 mod plan;
 mod previous;
+mod proxy;
 mod recover;
 mod replace;
 mod resize;
@@ -70,6 +71,7 @@ enum Command {
     Config(config::Args),
     SetTime(set_time::Args),
     Node(node::Args),
+    Proxy(proxy::Args),
     Init(init::Args),
     Replace(replace::Args),
     Resize(resize::Args),
@@ -125,6 +127,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Config(args) => block_on(config::run(args)),
         Command::SetTime(args) => block_on(set_time::run(args)),
         Command::Node(args) => node::run(args),
+        Command::Proxy(args) => block_on(proxy::run(args)),
         Command::Init(args) => block_on(init::run(args)),
         Command::Replace(args) => replace::run(args),
         Command::Resize(args) => block_on(resize::run(args)),

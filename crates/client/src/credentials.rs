@@ -112,6 +112,11 @@ impl Credentials {
         InterceptedService::new(channel.forwarded_if(self.is_forwarded()), self.bearer.clone())
     }
 
+    /// The header `authorization` that goes with each call.
+    pub fn authorization(&self) -> Option<&[u8]> {
+        self.bearer.0.as_ref().map(AsciiMetadataValue::as_bytes)
+    }
+
     pub(crate) fn through(&self, endpoint: &str) -> Credentials {
         Credentials { via: Some(endpoint.into()), ..self.clone() }
     }

@@ -61,6 +61,8 @@ pub(crate) struct Nodes {
     /// The newest version of the configuration that this client has read or made.
     pub config_version: AtomicU32,
     pub witnesses: Witnesses,
+    /// The sequencer that last took a [relayed](crate::relay) call.
+    pub last_relayed_to: Mutex<String>,
 }
 
 struct Place {
@@ -120,6 +122,7 @@ impl Nodes {
             trusted,
             succession: Mutex::default(),
             witnesses: Witnesses::default(),
+            last_relayed_to: Mutex::default(),
         })
     }
 
@@ -158,6 +161,14 @@ impl Nodes {
         let sign =
             |place: &Place| (place.node.clone(), self.credentials.sign(place.channel.clone()));
         self.places.read().unwrap().iter().map(sign).collect()
+    }
+
+    pub fn channel_of(&self, name: &str) -> Option<Signed> {
+        let places = self.places.read().unwrap();
+        places
+            .iter()
+            .find(|it| it.node.name == name)
+            .map(|it| self.credentials.sign(it.channel.clone()))
     }
 
     pub fn stubs(&self) -> Vec<(api::Node, Stub)> {

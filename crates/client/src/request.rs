@@ -4,6 +4,8 @@
 //! and sending it again is a copy. The field numbers are those of `lockstep.proto`; the test at
 //! the end holds the two together.
 
+mod decoded;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,6 +33,9 @@ const DISABLE: u32 = 12;
 const ENABLE: u32 = 13;
 const IMPORT_RECEIPT: u32 = 17;
 
+const UNNAMED_VERSION: &str =
+    "this client may send a change twice, so name the version that it creates";
+
 /// Every partition may be down, and those that are up may own no slots.
 const MAX_AVOIDED: usize = 8;
 const MAX_DRAWS: usize = 100;
@@ -52,6 +57,8 @@ pub struct Request {
     writes: bool,
     /// Of a read. It is not in the body until the read is [bound](Request::bind).
     pub(crate) max_age_ms: Option<u32>,
+    /// In place of the greatest epoch that the client has seen.
+    min_epoch: Option<u64>,
     /// The fingerprint of its procedure, if it is a call that may be throttled.
     procedure: Option<u64>,
     /// Why it must not be sent, if it would not do what its caller asked for.
@@ -85,8 +92,7 @@ impl Request {
     }
 
     fn change(field: u32, body: Vec<u8>, version: u32) -> Request {
-        let unnamed = "this client may send a change twice, so name the version that it creates";
-        Request { mistake: (version == 0).then_some(unnamed), ..Request::new(field, body) }
+        Request { mistake: (version == 0).then_some(UNNAMED_VERSION), ..Request::new(field, body) }
     }
 
     pub fn list_modules() -> Request {
@@ -234,9 +240,9 @@ impl Request {
     }
 
     /// Puts the bounds of a read in its body. Gives its partition, if one replica has all its keys.
-    pub(crate) fn bind(&mut self, min_epoch: u64, placement: &Placement) -> Option<PartitionId> {
+    pub(crate) fn bind(&mut self, seen: u64, placement: &Placement) -> Option<PartitionId> {
         encoding::uint32::encode(4, &self.max_age_ms?, &mut self.body);
-        encoding::uint64::encode(5, &min_epoch, &mut self.body);
+        encoding::uint64::encode(5, &self.min_epoch.unwrap_or(seen), &mut self.body);
         let home =
             self.home(placement).filter(|_| self.size_bytes() <= api::MAX_MESSAGE_BYTES / 2)?;
         let is_all_at_home = || {

@@ -33,7 +33,8 @@ impl Client {
     }
 
     /// `None` if this too has had no effect, for want of a sequencer or of room.
-    async fn send_alone(&self, request: Request) -> Option<Answer> {
+    pub(crate) async fn send_alone(&self, request: Request) -> Option<Answer> {
+        let timeout = request.timeout.unwrap_or(TIMEOUT);
         let stubs = self.nodes.stubs().into_iter();
         let sequencers = stubs.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
         let ask = async |(_, mut stub)| match self
@@ -48,11 +49,11 @@ impl Client {
             select_ok(sequencers.map(|it| Box::pin(ask(it)))).await.ok()?;
 
         let mut frame = Vec::new();
-        self.identify(request).append_to(&mut frame, 0, TIMEOUT.as_millis() as u32, attempt);
+        self.identify(request).append_to(&mut frame, 0, timeout.as_millis() as u32, attempt);
         let mut call = once(attempt, api::Requests::decode(&frame[..]).ok()?.requests.pop()?);
         call.metadata_mut().insert(api::URGENT_HEADER, MetadataValue::from_static("1"));
         let checked = self.nodes.mark.present(&mut call);
-        match within(TIMEOUT + STATUS_TIMEOUT, stub.execute(call)).await {
+        match within(timeout + STATUS_TIMEOUT, stub.execute(call)).await {
             Ok(answer) => {
                 self.nodes.mark.hear(answer.history.clone(), &checked);
                 Some(answer.into())

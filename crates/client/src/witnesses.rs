@@ -24,7 +24,8 @@ use crate::{
 
 /// Longer than a sequencer takes to check a mark.
 const TIMEOUT: Duration = Duration::from_secs(3);
-const BRIEF: api::StatusRequest = api::StatusRequest { time_only: true, with_history: false };
+pub(crate) const BRIEF: api::StatusRequest =
+    api::StatusRequest { time_only: true, with_history: false };
 const NO_MAJORITY: &str = "this client has not heard from most of the sequencers that keep the epoch \
                            log: they are down, waiting or out of reach. See `lockstep status`";
 

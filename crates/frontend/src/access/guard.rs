@@ -229,13 +229,13 @@ pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
     scheme.eq_ignore_ascii_case(b"bearer ").then(|| token.trim_ascii())
 }
 
-fn authority(call: &Parts) -> Option<&str> {
+pub fn authority(call: &Parts) -> Option<&str> {
     let host = || call.headers.get(header::HOST).map(|host| host.to_str().unwrap_or("?"));
     call.uri.authority().map(|authority| authority.as_str()).or_else(host)
 }
 
 /// Against forged requests: a browser says which page a request comes from, and no page can stop it.
-fn same_origin(call: &Parts) -> Result<(), Denial> {
+pub fn same_origin(call: &Parts) -> Result<(), Denial> {
     let foreign_origin = call.headers.get(header::ORIGIN).is_some_and(|origin| {
         let site = origin.to_str().ok().and_then(|origin| origin.split_once("://"));
         site.is_none_or(|(_, site)| Some(site) != authority(call))
@@ -263,7 +263,7 @@ fn known_host(frontend: &Frontend, call: &Parts) -> Result<(), Denial> {
     })
 }
 
-fn denial(code: &'static str, message: impl Into<String>) -> Denial {
+pub fn denial(code: &'static str, message: impl Into<String>) -> Denial {
     let (http, grpc) = (StatusCode::FORBIDDEN, Code::PermissionDenied);
     Denial { http, grpc, code, message: message.into() }
 }

@@ -4,7 +4,10 @@
 //! that in memory, so decoding a whole message at once would let any client exhaust a node. Taking
 //! requests singly also means that a malformed one is refused without ending its stream.
 
+use std::task::{Context, Poll, ready};
+
 use bytes::{Buf, Bytes};
+use futures::{Stream, StreamExt};
 use lockstep_api as api;
 use lockstep_model::txn::Invalid;
 use prost::{
@@ -47,6 +50,21 @@ pub fn next_request(requests: &mut Bytes) -> Result<Option<Bytes>, Status> {
         return Err(Status::invalid_argument("a request is longer than the message that holds it"));
     }
     Ok(Some(requests.split_to(length as usize)))
+}
+
+/// The next request of a pipeline, or `None` at its end. `undecoded` is the rest of the message in hand.
+pub fn poll_request<Error: Into<Status>>(
+    input: &mut (impl Stream<Item = Result<Bytes, Error>> + Unpin),
+    undecoded: &mut Bytes,
+    context: &mut Context,
+) -> Poll<Result<Option<Bytes>, Status>> {
+    while undecoded.is_empty() {
+        match ready!(input.poll_next_unpin(context)) {
+            Some(message) => *undecoded = message.map_err(Into::into)?,
+            None => return Poll::Ready(Ok(None)),
+        }
+    }
+    Poll::Ready(next_request(undecoded))
 }
 
 /// The request, or the answer that refuses it.

@@ -12,13 +12,17 @@ use std::{
     time::Duration,
 };
 
-use axum::body::{Body, HttpBody};
+use axum::{
+    body::{Body, HttpBody},
+    http::StatusCode,
+};
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use http_body::{Frame, SizeHint};
 use lockstep_api::MAX_MESSAGE_BYTES;
 
 use crate::{
+    access::guard::Denial,
     codec::quoting,
     shares::budget::{self, PoolAccount, Purpose, Reservation},
 };
@@ -59,6 +63,21 @@ pub enum Unreceived {
     NoRoom,
     TooLarge,
     Broken(axum::Error),
+}
+
+impl From<Unreceived> for Denial {
+    fn from(unreceived: Unreceived) -> Denial {
+        match unreceived {
+            Unreceived::NoRoom => Denial::no_room(),
+            Unreceived::TooLarge => Denial::invalid(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                format!("the body is too large: send at most {MAX_MESSAGE_BYTES} bytes"),
+            ),
+            Unreceived::Broken(error) => {
+                Denial::invalid(StatusCode::BAD_REQUEST, error.to_string())
+            }
+        }
+    }
 }
 
 /// Reads a whole body. After a failure, the rest is left in `body`.

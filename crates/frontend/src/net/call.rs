@@ -12,11 +12,11 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use axum::{
     body::{Body, HttpBody},
-    http::{HeaderValue, Request, StatusCode, header, request::Parts},
+    http::{HeaderValue, Request, header, request::Parts},
     response::Response,
 };
 use bytes::Bytes;
-use lockstep_api::{Addressee, MAX_MESSAGE_BYTES, NODE_HEADER};
+use lockstep_api::{Addressee, NODE_HEADER};
 use lockstep_model::NodeId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
@@ -313,16 +313,10 @@ impl Call {
     }
 
     fn explain(&self, unreceived: Unreceived) -> Denial {
-        match unreceived {
-            Unreceived::NoRoom => no_room(&self.connection.site),
-            Unreceived::TooLarge => Denial::invalid(
-                StatusCode::PAYLOAD_TOO_LARGE,
-                format!("the body is too large: send at most {MAX_MESSAGE_BYTES} bytes"),
-            ),
-            Unreceived::Broken(error) => {
-                Denial::invalid(StatusCode::BAD_REQUEST, error.to_string())
-            }
+        if matches!(unreceived, Unreceived::NoRoom) {
+            return no_room(&self.connection.site);
         }
+        unreceived.into()
     }
 
     /// Answers at once, and discards the rest of the body meanwhile.

@@ -12,22 +12,21 @@
 //! calls on a new connection, and the open calls go on. See [`Connection::is_overdue`] for how long.
 
 use std::{
-    convert::Infallible,
     future::poll_fn,
     net::{self, IpAddr},
     pin::pin,
     sync::{
         Arc, Mutex, OnceLock,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll},
     time::{Duration, Instant},
 };
 
 use axum::{Router, body::Body, http::Request};
+use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use hyper::{body::Incoming, server::conn::http1, service::service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use h2::server::SendResponse;
 use lockstep_model::{Time, clock::RunningClock};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -44,8 +43,8 @@ use crate::{
     net::{
         call,
         forwarding::Onward,
-        http2,
-        inlet::Inlets,
+        http1, http2,
+        inlet::{Inlet, Inlets},
         socket::{Flow, Socket},
         tables::Tables,
     },
@@ -119,7 +118,7 @@ pub struct Connection {
     pub site: Arc<Site>,
     backlog: Arc<Backlog>,
     flow: Arc<Flow>,
-    pub inlets: Inlets,
+    inlets: Inlets,
     pub onward: Onward,
     /// Where it comes from. See [`source_of`](crate::net::serve::source_of).
     pub source: IpAddr,
@@ -342,10 +341,13 @@ impl Connection {
         let is_http2 = socket.speaks_http2().await?;
         let close = Notify::new();
         let mut serving = pin!(async {
-            match is_http2 {
-                true => Ok(http2::serve(self.clone(), socket, encrypted, close.notified()).await?),
-                false => Ok(self.serve_http1(socket, encrypted, close.notified()).await?),
+            if is_http2 {
+                let start = |request, reply| self.start_http2(request, reply, encrypted);
+                return Ok(http2::serve(socket, &self.flow, close.notified(), start).await?);
             }
+            let start = |request| call::start(self.clone(), request, encrypted);
+            let header_time = self.site.limits.header_time;
+            Ok(http1::serve(socket, &self.flow, header_time, close.notified(), start).await?)
         });
         tokio::select! {
             biased;
@@ -371,43 +373,20 @@ impl Connection {
         }
     }
 
-    async fn serve_http1(
+    fn start_http2(
         self: &Arc<Self>,
-        socket: impl AsyncRead + AsyncWrite + Unpin,
+        request: Request<Inlet>,
+        reply: SendResponse<Bytes>,
         encrypted: bool,
-        closing: impl Future<Output = ()>,
-    ) -> Result<(), hyper::Error> {
-        let requests = AtomicU64::new(0);
-        let service = service_fn(|mut request: Request<Incoming>| {
-            self.mark_fragment(&mut request, requests.fetch_add(1, Relaxed));
-            call::start(self.clone(), request.map(Body::new), encrypted).map(Ok::<_, Infallible>)
-        });
-        let mut serving = pin!(
-            http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(self.site.limits.header_time)
-                .max_buf_size(HEADER_BYTES)
-                // A client may end its side after its request, and still wait for the answer.
-                .half_close(true)
-                .serve_connection(TokioIo::new(socket), service)
-        );
-        tokio::select! {
-            biased;
-            result = &mut serving => return result,
-            () = closing => serving.as_mut().graceful_shutdown(),
-        }
-        serving.await
-    }
-
-    /// Adds to a request that its target had a `#`, if it had. See [`fragments`](crate::net::fragments).
-    pub fn mark_fragment<Content>(&self, request: &mut Request<Content>, number: u64) {
-        if let Some(fragment) = self.flow.fragments.lock().unwrap().take(number) {
-            request.extensions_mut().insert(fragment);
-        }
+    ) {
+        let is_stream = call::is_stream(request.uri().path());
+        let request =
+            request.map(|it| if is_stream { self.inlets.open(it) } else { Body::new(it) });
+        self.spawn(http2::respond(call::start(self.clone(), request, encrypted), reply));
     }
 
     /// Starts an HTTP/2 call's task on the thread that the connection is on, or is moving to.
-    pub fn spawn(&self, task: impl Future<Output: Send + 'static> + Send + 'static) {
+    fn spawn(&self, task: impl Future<Output: Send + 'static> + Send + 'static) {
         match self.worker() {
             _ if self.is_overdrawn.load(Relaxed) => {}
             Some(worker) => drop(worker.spawn(task)),

@@ -3,7 +3,7 @@
 //! Hyper, which serves HTTP/1, opens a stream's window as soon as a frame has been taken. An
 //! [inlet](crate::net::inlet) must take frames early and still hold the client back.
 
-use std::{future::poll_fn, pin::Pin, sync::Arc, task::Poll, time::SystemTime};
+use std::{future::poll_fn, pin::Pin, task::Poll, time::SystemTime};
 
 use axum::{
     body::{Body, HttpBody},
@@ -11,14 +11,10 @@ use axum::{
     response::Response,
 };
 use bytes::Bytes;
-use h2::{Reason, RecvStream, SendStream, server::SendResponse};
+use h2::{Reason, SendStream, server::SendResponse};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::net::{
-    call,
-    connection::{Connection, HEADER_BYTES},
-    inlet::Inlet,
-};
+use crate::net::{connection::HEADER_BYTES, inlet::Inlet, socket::Flow};
 
 pub const STREAMS_PER_CONNECTION: usize = 4096;
 pub const STREAM_WINDOW_BYTES: usize = 256 << 10;
@@ -29,10 +25,10 @@ pub const SEND_BUFFER_BYTES: usize = 64 << 10;
 
 /// Once `closing` is ready it takes no further calls, and ends with the last of the open ones.
 pub async fn serve(
-    connection: Arc<Connection>,
     socket: impl AsyncRead + AsyncWrite + Unpin,
-    encrypted: bool,
+    flow: &Flow,
     closing: impl Future<Output = ()>,
+    start: impl Fn(Request<Inlet>, SendResponse<Bytes>),
 ) -> Result<(), h2::Error> {
     let mut link = h2::server::Builder::new()
         .max_header_list_size(HEADER_BYTES as u32)
@@ -54,24 +50,15 @@ pub async fn serve(
             link.poll_accept(context)
         });
         let Some((mut request, reply)) = next.await.transpose()? else { return Ok(()) };
-        connection.mark_fragment(&mut request, reply.stream_id().as_u32().into());
-        let response = call::start(connection.clone(), with_body(request, &connection), encrypted);
-        connection.spawn(respond(response, reply));
+        flow.mark_fragment(&mut request, reply.stream_id().as_u32().into());
+        let length = request.headers().get(header::CONTENT_LENGTH);
+        let length = length.and_then(|length| length.to_str().ok()?.parse().ok());
+        start(request.map(|frames| Inlet::new(frames, length)), reply);
     }
 }
 
-fn with_body(request: Request<RecvStream>, connection: &Connection) -> Request<Body> {
-    let length = request.headers().get(header::CONTENT_LENGTH);
-    let length = length.and_then(|length| length.to_str().ok()?.parse().ok());
-    let is_stream = call::is_stream(request.uri().path());
-    request.map(|frames| match Inlet::new(frames, length) {
-        inlet if is_stream => connection.inlets.open(inlet),
-        inlet => Body::new(inlet),
-    })
-}
-
 /// Ends as soon as the client cancels the call. An error needs no handling: the stream is over.
-async fn respond(
+pub async fn respond(
     response: impl Future<Output = Response>,
     mut reply: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {

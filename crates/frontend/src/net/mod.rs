@@ -6,6 +6,7 @@ pub mod connection;
 pub mod forwarding;
 pub mod fragments;
 pub mod framing;
+pub mod http1;
 pub mod http2;
 pub mod inlet;
 pub mod serve;

@@ -27,7 +27,7 @@ use crate::{
 };
 
 const MAX_THREADS_PER_CREW: usize = 4;
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+pub const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Serves until it is dropped.
 pub struct Server {

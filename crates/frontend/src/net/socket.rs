@@ -19,6 +19,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
+use axum::http::Request;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -46,6 +47,15 @@ pub struct Flow {
     /// calls' frames for an error, which fails every open call. So the client is warned earlier.
     pub must_warn: AtomicBool,
     pub fragments: Mutex<Fragments>,
+}
+
+impl Flow {
+    /// Adds to a request that its target had a `#`, if it had. See [`fragments`](crate::net::fragments).
+    pub fn mark_fragment<Content>(&self, request: &mut Request<Content>, number: u64) {
+        if let Some(fragment) = self.fragments.lock().unwrap().take(number) {
+            request.extensions_mut().insert(fragment);
+        }
+    }
 }
 
 pub struct Socket<Stream> {

@@ -192,7 +192,7 @@ pub fn seen_by(headers: &HeaderMap) -> Epoch {
 }
 
 /// The mark that a call presents, if any.
-fn presented(headers: &HeaderMap) -> Result<Option<Mark>, Denial> {
+pub fn presented(headers: &HeaderMap) -> Result<Option<Mark>, Denial> {
     let invalid = |why: &dyn std::fmt::Display| {
         Denial::invalid(StatusCode::BAD_REQUEST, format!("the header `{HISTORY_HEADER}`: {why}"))
     };

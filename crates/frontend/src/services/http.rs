@@ -32,21 +32,67 @@ use crate::{
     },
 };
 
+pub const LOG_TIME_HEADER: &str = "lockstep-log-time-ms";
+
 type Shared = State<Arc<Frontend>>;
 type Handled = Result<Reply, Reply>;
 
-pub fn routes(frontend: Arc<Frontend>) -> Router {
+/// Runs a caller's transactions: a node, or the [proxy](crate::proxy).
+pub trait Runner: Sized + Send + Sync + 'static {
+    fn execute(&self, request: api::Request) -> impl Future<Output = api::Answer> + Send;
+
+    /// Runs the request that [`decode`] finds in the body.
+    fn respond<T: JsonRequest>(self, body: Bytes) -> impl Future<Output = Response> + Send;
+
+    fn run(
+        &self,
+        options: Options,
+        operation: Operation,
+    ) -> impl Future<Output = api::Answer> + Send {
+        let Options { id, id_is_random, saved_only, timeout_ms, sent_after_ms } = options;
+        self.execute(api::Request {
+            attempt: Default::default(),
+            sequence: 0,
+            id: id.into(),
+            id_is_random,
+            saved_only,
+            timeout_ms,
+            sent_after_ms,
+            operation: Some(operation),
+        })
+    }
+}
+
+pub trait JsonRequest: DeserializeOwned + Into<api::Request> + 'static {}
+impl<T: DeserializeOwned + Into<api::Request> + 'static> JsonRequest for T {}
+
+pub fn decode<T: JsonRequest>(body: Bytes) -> Result<api::Request, Box<api::Answer>> {
+    json::parse::<T>(&body).map(T::into).map_err(|error| {
+        convert::invalid(Invalid(format!("cannot read the JSON body: {error}"))).into()
+    })
+}
+
+/// The routes that run a transaction.
+pub fn transactions<R, S>() -> Router<S>
+where
+    R: Runner + FromRequestParts<S>,
+    S: Clone + Send + Sync + 'static,
+{
     Router::new()
-        .route("/v1/call", post(execute::<json::Call>))
-        .route("/v1/read", post(execute::<json::Read>))
-        .route("/v1/update", post(execute::<json::Update>))
-        .route("/v1/keys/{*key}", get(get_key).put(put_key).delete(delete_key))
-        .route("/v1/modules", get(list_modules))
-        .route("/v1/modules/{name}", put(deploy))
-        .route("/v1/modules/{name}/rollback", post(roll_back))
-        .route("/v1/procedures/{name}/disable", post(disable))
-        .route("/v1/procedures/{name}/enable", post(enable))
-        .route("/v1/requests/{*id}", get(look_up))
+        .route("/v1/call", post(execute::<R, json::Call>))
+        .route("/v1/read", post(execute::<R, json::Read>))
+        .route("/v1/update", post(execute::<R, json::Update>))
+        .route("/v1/keys/{*key}", get(get_key::<R>).put(put_key::<R>).delete(delete_key::<R>))
+        .route("/v1/modules", get(list_modules::<R>))
+        .route("/v1/modules/{name}", put(deploy::<R>))
+        .route("/v1/modules/{name}/rollback", post(roll_back::<R>))
+        .route("/v1/procedures/{name}/disable", post(disable::<R>))
+        .route("/v1/procedures/{name}/enable", post(enable::<R>))
+        .route("/v1/requests/{*id}", get(look_up::<R>))
+}
+
+pub fn routes(frontend: Arc<Frontend>) -> Router {
+    transactions::<Caller, _>()
         .route_layer(from_fn_with_state(frontend.clone(), follow_history))
         .route("/v1/changes", get(crate::feed::over_http))
         .route("/v1/cluster", get(cluster))
@@ -67,7 +113,7 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
 
 /// In a header, so that all the answers to one id have the same body.
 async fn tell_log_time(State(frontend): Shared, mut response: Response) -> Response {
-    response.headers_mut().insert("lockstep-log-time-ms", frontend.log_clock.millis().into());
+    response.headers_mut().insert(LOG_TIME_HEADER, frontend.log_clock.millis().into());
     response
 }
 
@@ -108,6 +154,7 @@ impl From<&api::Answer> for Reply {
             }
             (api::Status::Refused, "unauthenticated") => StatusCode::UNAUTHORIZED,
             (api::Status::Refused, "forbidden") => StatusCode::FORBIDDEN,
+            (api::Status::Refused, "history_changed") => StatusCode::PRECONDITION_FAILED,
             (api::Status::Refused, "not_a_sequencer") => StatusCode::MISDIRECTED_REQUEST,
             (
                 api::Status::Refused,
@@ -188,25 +235,22 @@ impl FromRequestParts<Arc<Frontend>> for Caller {
     }
 }
 
-impl Caller {
+impl Runner for Caller {
     async fn execute(&self, request: api::Request) -> api::Answer {
         self.frontend.execute(request, &self.client).await
     }
 
-    async fn run(&self, options: Options, operation: Operation) -> api::Answer {
-        let Options { id, id_is_random, saved_only, timeout_ms, sent_after_ms } = options;
-        let operation = Some(operation);
-        let request = api::Request {
-            attempt: Default::default(),
-            sequence: 0,
-            id: id.into(),
-            id_is_random,
-            saved_only,
-            timeout_ms,
-            sent_after_ms,
-            operation,
+    async fn respond<T: JsonRequest>(self, body: Bytes) -> Response {
+        let prepare = |frontend: &Frontend, body, client: &Client| {
+            frontend.prepare_with(body, decode::<T>, client)
         };
-        self.execute(request).await
+        let Caller { frontend, client } = self;
+        match frontend.execute_body(body, prepare, &client).await {
+            (answer, Some(held)) if held.amount() > LARGE_BYTES => {
+                large_reply(answer, held, client.tenancy.memory.clone()).await
+            }
+            (answer, _) => Reply::from(&answer).into_response(),
+        }
     }
 }
 
@@ -250,7 +294,7 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct Options {
+pub struct Options {
     id: String,
     id_is_random: bool,
     saved_only: bool,
@@ -318,28 +362,15 @@ fn name_in(uri: &Uri) -> String {
     percent_encoding::percent_decode_str(escaped).decode_utf8_lossy().into_owned()
 }
 
-async fn execute<T>(caller: Caller, _: Params<NoParams>, Body(body): Body) -> Response
-where
-    T: DeserializeOwned + Into<api::Request>,
-{
-    let prepare = |frontend: &Frontend, body, client: &Client| {
-        let decode = |body: Bytes| {
-            json::parse::<T>(&body).map(T::into).map_err(|error| {
-                convert::invalid(Invalid(format!("cannot read the JSON body: {error}"))).into()
-            })
-        };
-        frontend.prepare_with(body, decode, client)
-    };
-    let Caller { frontend, client } = caller;
-    match frontend.execute_body(body, prepare, &client).await {
-        (answer, Some(held)) if held.amount() > LARGE_BYTES => {
-            large_reply(answer, held, client.tenancy.memory.clone()).await
-        }
-        (answer, _) => Reply::from(&answer).into_response(),
-    }
+async fn execute<R: Runner, T: JsonRequest>(
+    caller: R,
+    _: Params<NoParams>,
+    body: Body,
+) -> Response {
+    caller.respond::<T>(body.0).await
 }
 
-async fn get_key(caller: Caller, uri: Uri, Params(options): Params<ReadOptions>) -> Reply {
+async fn get_key<R: Runner>(caller: R, uri: Uri, Params(options): Params<ReadOptions>) -> Reply {
     let ReadOptions { timeout_ms, max_age_ms, min_epoch } = options;
     let read = api::Read { keys: vec![tail(&uri)], max_age_ms, min_epoch, ..Default::default() };
     let mut answer = caller.run(TimeoutOption { timeout_ms }.into(), Operation::Read(read)).await;
@@ -351,11 +382,16 @@ async fn get_key(caller: Caller, uri: Uri, Params(options): Params<ReadOptions>)
     reply
 }
 
-async fn put_key(caller: Caller, uri: Uri, Params(options): Params<Options>, body: Body) -> Reply {
+async fn put_key<R: Runner>(
+    caller: R,
+    uri: Uri,
+    Params(options): Params<Options>,
+    body: Body,
+) -> Reply {
     Reply::from(&caller.run(options, change(&uri, Change::Put(body.0))).await)
 }
 
-async fn delete_key(caller: Caller, uri: Uri, Params(options): Params<Options>) -> Reply {
+async fn delete_key<R: Runner>(caller: R, uri: Uri, Params(options): Params<Options>) -> Reply {
     Reply::from(&caller.run(options, change(&uri, Change::Delete(true))).await)
 }
 
@@ -364,11 +400,16 @@ fn change(uri: &Uri, change: Change) -> Operation {
     Operation::Update(api::Update { checks: Vec::new(), mutations })
 }
 
-async fn list_modules(caller: Caller, Params(max_wait): Params<TimeoutOption>) -> Reply {
+async fn list_modules<R: Runner>(caller: R, Params(max_wait): Params<TimeoutOption>) -> Reply {
     Reply::from(&caller.run(max_wait.into(), Operation::ListModules(api::ListModules {})).await)
 }
 
-async fn deploy(caller: Caller, uri: Uri, params: Params<DeployOptions>, body: Body) -> Reply {
+async fn deploy<R: Runner>(
+    caller: R,
+    uri: Uri,
+    params: Params<DeployOptions>,
+    body: Body,
+) -> Reply {
     let DeployOptions { version, timeout_ms, sent_after_ms } = params.0;
     let name = name_in(&uri);
     let operation = Operation::Deploy(api::Deploy { name, code: body.0, version });
@@ -377,7 +418,12 @@ async fn deploy(caller: Caller, uri: Uri, params: Params<DeployOptions>, body: B
     )
 }
 
-async fn roll_back(caller: Caller, uri: Uri, params: Params<RollBackOptions>, _: NoBody) -> Reply {
+async fn roll_back<R: Runner>(
+    caller: R,
+    uri: Uri,
+    params: Params<RollBackOptions>,
+    _: NoBody,
+) -> Reply {
     let RollBackOptions { to, version, timeout_ms, sent_after_ms } = params.0;
     let operation = Operation::RollBack(api::RollBack { name: name_in(&uri), to, version });
     Reply::from(
@@ -385,16 +431,21 @@ async fn roll_back(caller: Caller, uri: Uri, params: Params<RollBackOptions>, _:
     )
 }
 
-async fn disable(caller: Caller, uri: Uri, params: Params<DeployOptions>, _: NoBody) -> Reply {
+async fn disable<R: Runner>(
+    caller: R,
+    uri: Uri,
+    params: Params<DeployOptions>,
+    _: NoBody,
+) -> Reply {
     switch(caller, &uri, params.0, Operation::Disable).await
 }
 
-async fn enable(caller: Caller, uri: Uri, params: Params<DeployOptions>, _: NoBody) -> Reply {
+async fn enable<R: Runner>(caller: R, uri: Uri, params: Params<DeployOptions>, _: NoBody) -> Reply {
     switch(caller, &uri, params.0, Operation::Enable).await
 }
 
 async fn switch(
-    caller: Caller,
+    caller: impl Runner,
     uri: &Uri,
     DeployOptions { version, timeout_ms, sent_after_ms }: DeployOptions,
     how: fn(api::ProcedureSwitch) -> Operation,
@@ -405,7 +456,7 @@ async fn switch(
     )
 }
 
-async fn look_up(caller: Caller, uri: Uri, Params(max_wait): Params<TimeoutOption>) -> Reply {
+async fn look_up<R: Runner>(caller: R, uri: Uri, Params(max_wait): Params<TimeoutOption>) -> Reply {
     let request = api::Request {
         id: tail(&uri),
         timeout_ms: max_wait.timeout_ms,
@@ -478,7 +529,7 @@ async fn scrape(Caller { frontend, client }: Caller) -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 
-async fn no_route(code: StatusCode, method: Method, uri: Uri) -> Reply {
+pub async fn no_route(code: StatusCode, method: Method, uri: Uri) -> Reply {
     Reply::invalid(
         code,
         format!("there is no `{method} {}`: docs/api.md lists the calls", uri.path()),

@@ -52,7 +52,7 @@ const BATCH_REQUESTS: usize = 128;
 /// their own, so they must fit in what the stream has reserved for unsent answers.
 const REFUSAL_BYTES: usize = SEND_BUFFER_BYTES / 4;
 /// A message of answers is closed at this size, well under what gRPC clients accept by default.
-const MESSAGE_BYTES: usize = 1 << 20;
+pub const MESSAGE_BYTES: usize = 1 << 20;
 
 pub struct Pipeline<Input> {
     frontend: Arc<Frontend>,
@@ -110,20 +110,11 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
     }
 
     fn next_request(&mut self, context: &mut Context) -> Option<Bytes> {
-        self.failure = loop {
-            let input = self.input.as_mut()?;
-            match wire::next_request(&mut self.undecoded) {
-                Ok(Some(encoded)) => return Some(encoded),
-                Ok(None) => {}
-                Err(failure) => break Some(failure),
-            }
-            match input.poll_next_unpin(context) {
-                Poll::Pending => return None,
-                Poll::Ready(Some(Ok(message))) => self.undecoded = message,
-                Poll::Ready(end) => break end.and_then(Result::err),
-            }
-        };
-        self.input = None;
+        match wire::poll_request(self.input.as_mut()?, &mut self.undecoded, context) {
+            Poll::Ready(Ok(Some(encoded))) => return Some(encoded),
+            Poll::Ready(end) => (self.input, self.failure) = (None, end.err()),
+            Poll::Pending => {}
+        }
         None
     }
 

@@ -1,0 +1,134 @@
+//! What a proxy needs beside transactions: to speak for callers that have history marks of their own, and to pass on
+//! the calls for which the client has no policy.
+
+use std::{pin::pin, time::Duration};
+
+use futures::future::{poll_fn, select_ok};
+use lockstep_api::{self as api, HISTORY_HEADER};
+use tokio::time::timeout;
+use tonic::{
+    Code, Status,
+    body::Body,
+    codegen::{Service, http},
+};
+
+use crate::{
+    Answer, Client, Credentials, Request,
+    answer::reason,
+    credentials::Signed,
+    mark::branch_of,
+    nodes::{Stub, explain, within},
+    succession::SUCCEEDED,
+    witnesses::BRIEF,
+};
+
+/// How long the sequencer that took the last call has to itself, before all are asked.
+const HEAD_START: Duration = Duration::from_millis(50);
+/// Longer than a sequencer takes to check a mark.
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Client {
+    pub fn credentials(&self) -> &Credentials {
+        &self.nodes.credentials
+    }
+
+    /// As every call names the cluster.
+    pub fn identity(&self) -> String {
+        self.nodes.identity()
+    }
+
+    /// The greatest history mark that this client has heard.
+    pub fn history_mark(&self) -> String {
+        self.nodes.mark.get()
+    }
+
+    /// The newest description, with the present addresses, time and mark.
+    pub fn describe(&self) -> api::Cluster {
+        api::Cluster {
+            nodes: self.nodes.channels().into_iter().map(|(node, _)| node).collect(),
+            log_time_ms: self.log_time_ms().unwrap_or(0),
+            history: self.history_mark(),
+            ..(*self.latest_cluster()).clone()
+        }
+    }
+
+    /// Succeeds if the cluster has the history that another client has seen. This one then depends on it too.
+    pub async fn check_mark(&self, mark: &str) -> tonic::Result<()> {
+        let own = self.history_mark();
+        if branch_of(mark) == branch_of(&own) && *mark <= *own {
+            return Ok(());
+        }
+        let mut call = tonic::Request::new(BRIEF);
+        let header = mark.parse().map_err(|_| Status::invalid_argument("the mark is no text"))?;
+        call.metadata_mut().insert(HISTORY_HEADER, header);
+        within(TIMEOUT, Stub::new(self.serving_sequencer().await?).get_status(call)).await?;
+        self.nodes.mark.hear(mark.into(), "");
+        Ok(())
+    }
+
+    /// Like [`Client::execute_urgently`], but takes a change that names no version, and sends one copy of that.
+    pub async fn change_module(&self, request: Request) -> Answer {
+        if !request.is_unrepeatable() {
+            return self.execute_urgently(request).await;
+        }
+        let unsent = || {
+            reason("unreachable", "no sequencer that serves and has room could be reached", true)
+        };
+        self.send_alone(request).await.unwrap_or_else(|| Answer::Refused(unsent()))
+    }
+
+    /// Sends any call once, with this client's token: to the node of that name, or if it is empty, to a sequencer that
+    /// serves. `FAILED_PRECONDITION` means that the cluster has lost this client's history.
+    pub async fn pass_on(
+        &self,
+        name: &str,
+        call: http::Request<Body>,
+    ) -> tonic::Result<http::Response<Body>> {
+        let mut channel = match name {
+            "" => self.serving_sequencer().await?,
+            _ => self.channel_of(name)?,
+        };
+        let failed = |error| Status::unavailable(explain(&Status::from_error(error)));
+        poll_fn(|context| Service::<http::Request<Body>>::poll_ready(&mut channel, context))
+            .await
+            .map_err(failed)?;
+        Ok(channel.call(call).await.map_err(failed)?.map(Body::new))
+    }
+
+    fn channel_of(&self, name: &str) -> tonic::Result<Signed> {
+        let unknown = || Status::unavailable(format!("the cluster has no node {name:?}"));
+        self.nodes.channel_of(name).ok_or_else(unknown)
+    }
+
+    async fn serving_sequencer(&self) -> tonic::Result<Signed> {
+        let nodes = &self.nodes;
+        if nodes.succession.lock().unwrap().has_happened() {
+            return Err(Status::failed_precondition(SUCCEEDED));
+        }
+        let ask = async |name: String| {
+            let channel = self.channel_of(&name)?;
+            match nodes.status_if_history_holds(&mut Stub::new(channel.clone()), TIMEOUT).await {
+                Ok(status) if status.serving => Ok((name, Ok(channel))),
+                Ok(_) => Err(Status::unavailable("no sequencer serves")),
+                Err(lost) if lost.code() == Code::FailedPrecondition => {
+                    // A copy of the cluster lacks the history too.
+                    nodes.check_sequencer(&name, &channel).await?;
+                    Ok((name, Err(lost)))
+                }
+                Err(other) => Err(other),
+            }
+        };
+        let last = nodes.last_relayed_to.lock().unwrap().clone();
+        let (name, channel) = match timeout(HEAD_START, pin!(ask(last))).await {
+            Ok(Ok(found)) => found,
+            _ => {
+                let mut names = nodes.sequencer_names();
+                fastrand::shuffle(&mut names);
+                let found = select_ok(names.into_iter().map(|it| Box::pin(ask(it)))).await;
+                found.map_err(|status| Status::new(status.code(), explain(&status)))?.0
+            }
+        };
+        *nodes.last_relayed_to.lock().unwrap() = name;
+        channel
+    }
+}

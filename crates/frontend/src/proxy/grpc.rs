@@ -1,0 +1,151 @@
+//! The gRPC calls that the proxy answers itself.
+
+use std::{
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use axum::{
+    Router,
+    body::{Body, BodyDataStream},
+    extract::State,
+    http::request::Parts,
+    response::Response,
+    routing::post,
+};
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture, stream};
+use lockstep_api::{self as api, lockstep_server::SERVICE_NAME};
+use prost::Message;
+use tokio::sync::mpsc;
+use tonic::Status;
+
+use super::{Proxy, caller::Caller, door};
+use crate::{
+    codec::wire,
+    net::framing::{self, Messages},
+    services::{
+        http::Runner,
+        pipeline::{MESSAGE_BYTES, WINDOW_REQUESTS},
+    },
+};
+
+type Shared = State<Arc<Proxy>>;
+
+/// Requests taken at once, after which other callers get their turn.
+const TURN_REQUESTS: usize = 1024;
+
+pub fn routes() -> Router<Arc<Proxy>> {
+    Router::new()
+        .route(&format!("/{SERVICE_NAME}/Execute"), post(execute))
+        .route(&format!("/{SERVICE_NAME}/Pipeline"), post(pipeline))
+        .route(&format!("/{SERVICE_NAME}/Describe"), post(describe))
+}
+
+fn reply(message: &impl Message) -> Response {
+    framing::respond(stream::iter([Ok(framing::frame(message).into())]))
+}
+
+async fn describe(State(proxy): Shared, call: Parts, body: Body) -> Response {
+    match Messages::single(body.into_data_stream(), proxy.memory.clone()).await {
+        Ok(_) => reply(&door::describe(&proxy, &call)),
+        Err(unreceived) => Status::from(unreceived).into_http(),
+    }
+}
+
+async fn execute(State(proxy): Shared, call: Parts, body: Body) -> Response {
+    let request = match Messages::single(body.into_data_stream(), proxy.memory.clone()).await {
+        Ok(encoded) => wire::request(encoded),
+        Err(unreceived) => return Status::from(unreceived).into_http(),
+    };
+    let answer = match (Caller::checked(proxy.clone(), &call.headers).await, request) {
+        // With no mark, which the caller would take in place of its own.
+        (Err(denial), _) => return reply(&denial.into_answer()),
+        (Ok(_), Err(refusal)) => *refusal,
+        (Ok(caller), Ok(request)) => caller.execute(request).await,
+    };
+    let (log_time_ms, history) =
+        (proxy.client.log_time_ms().unwrap_or(0), proxy.client.history_mark());
+    reply(&api::Answer { log_time_ms, history, ..answer })
+}
+
+async fn pipeline(State(proxy): Shared, call: Parts, body: Body) -> Response {
+    let caller = match Caller::checked(proxy.clone(), &call.headers).await {
+        Ok(caller) => caller,
+        Err(denial) => return Status::from(denial).into_http(),
+    };
+    let (reports, answers) = mpsc::unbounded_channel();
+    let mut pipeline = Pipeline {
+        input: Some(Messages::of_pipeline(body.into_data_stream(), proxy.memory.clone())),
+        stopped: proxy.stopped().boxed(),
+        caller,
+        undecoded: Bytes::new(),
+        failure: None,
+        reports,
+        answers,
+        in_flight: 0,
+    };
+    framing::respond(stream::poll_fn(move |context| pipeline.poll_answers(context)))
+}
+
+/// It runs when its connection has room for answers, so a caller that does not read them stops being read.
+struct Pipeline {
+    caller: Caller,
+    /// Until the caller has finished sending.
+    input: Option<Messages<BodyDataStream>>,
+    stopped: BoxFuture<'static, ()>,
+    /// The rest of the `Requests` message in hand.
+    undecoded: Bytes,
+    /// What ended the input. It ends the stream once everything before it is answered.
+    failure: Option<Status>,
+    reports: mpsc::UnboundedSender<api::Answer>,
+    answers: mpsc::UnboundedReceiver<api::Answer>,
+    in_flight: usize,
+}
+
+impl Pipeline {
+    fn take_requests(&mut self, context: &mut Context) {
+        if self.input.is_some() && self.stopped.poll_unpin(context).is_ready() {
+            (self.input, self.failure) = (None, Some(Status::unavailable("the proxy is stopping")));
+        }
+        for _ in 0..TURN_REQUESTS {
+            let Some(input) = self.input.as_mut().filter(|_| self.in_flight < WINDOW_REQUESTS)
+            else {
+                return;
+            };
+            match wire::poll_request(input, &mut self.undecoded, context) {
+                Poll::Pending => return,
+                Poll::Ready(Ok(Some(encoded))) => {
+                    self.in_flight += 1;
+                    let reports = self.reports.clone();
+                    let report = move |answer| drop(reports.send(answer));
+                    match wire::request(encoded) {
+                        Ok(request) => self.caller.submit(request, report),
+                        Err(refusal) => report(*refusal),
+                    }
+                }
+                Poll::Ready(end) => (self.input, self.failure) = (None, end.err()),
+            }
+        }
+        context.waker().wake_by_ref();
+    }
+
+    fn poll_answers(&mut self, context: &mut Context) -> Poll<Option<Result<Bytes, Status>>> {
+        self.take_requests(context);
+        if self.input.is_none() && self.in_flight == 0 {
+            return Poll::Ready(self.failure.take().map(Err));
+        }
+        let mut next = ready!(self.answers.poll_recv(context));
+        let client = &self.caller.proxy.client;
+        let (log_time_ms, mut answers, mut bytes) =
+            (client.log_time_ms().unwrap_or(0), Vec::new(), 0);
+        while let Some(answer) = next {
+            bytes += answer.encoded_len();
+            answers.push(api::Answer { log_time_ms, ..answer });
+            next = (bytes < MESSAGE_BYTES).then(|| self.answers.try_recv().ok()).flatten();
+        }
+        self.in_flight -= answers.len();
+        let message = api::Answers { answers, history: client.history_mark() };
+        Poll::Ready(Some(Ok(framing::frame(&message).into())))
+    }
+}
