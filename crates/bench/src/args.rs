@@ -182,6 +182,9 @@ pub struct Args {
     /// Check every balance and every item's owner, but the items' data of only one player in a hundred.
     #[arg(long, help_heading = GENERATOR)]
     pub sample_data: bool,
+    /// Read no player before the run: all must be as `fill` made them, and the final check holds them to that.
+    #[arg(long, requires = "sample_data", help_heading = GENERATOR)]
+    pub filled: bool,
     /// Let the check pass with this many replicas dead, if each partition has two to compare.
     #[arg(long, default_value_t = 0, value_name = "REPLICAS", help_heading = GENERATOR)]
     pub allow_dead: usize,

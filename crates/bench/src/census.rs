@@ -176,10 +176,16 @@ pub async fn take(run: &Arc<Run>, pass: Pass) -> Result<Census> {
             let client = &run.client.fork(Options::default());
             let cluster = Retrying { client, ..run.cluster() };
             let visit = async |players: &[Player]| {
-                let rows = read(cluster, players, &run.args).await?;
+                let rows = read(cluster, players, &run.args);
                 match pass {
-                    Pass::Opening => open(cluster, players, rows, &run, &census).await?,
-                    Pass::Closing => lock(&census).audit(players, &rows, &run.ledger),
+                    Pass::Opening if run.args.filled && players[0] < run.args.players => {
+                        assume(players, &run, &census)
+                    }
+                    Pass::Opening => open(cluster, players, rows.await?, &run, &census).await?,
+                    Pass::Closing => {
+                        let rows = rows.await?;
+                        lock(&census).audit(players, &rows, &run.ledger);
+                    }
                 }
                 bar.inc(players.len() as u64);
                 anyhow::Ok(())
@@ -267,6 +273,23 @@ async fn open(
         *ledger.account(player) = census.count_seeded(player, inventory);
     }
     Ok(())
+}
+
+/// Enters a batch of players as they were created, with the empty data that a sampling census gives.
+fn assume(players: &[Player], Run { args, ledger, .. }: &Run, census: &Mutex<Census>) {
+    let mut totals = Totals::default();
+    for &player in players {
+        let mut account = Account::default();
+        account.coins = market::START_COINS;
+        totals.coins += i128::from(account.coins);
+        account.free.extend((0..args.items).map(|index| Seeded { player, index }));
+        for name in account.free.iter().map(|item| item.name()) {
+            account.items.add(SetSum::of(&name));
+            totals.items.add(SetSum::of_pair(&name, &[]));
+        }
+        *ledger.account(player) = account;
+    }
+    lock(census).totals.merge(totals);
 }
 
 fn players_in(rows: &[Row]) -> HashSet<Player> {
