@@ -104,7 +104,10 @@ def print_machines(run: Path, seconds: int) -> None:
     for path in sorted(run.parent.parent.glob(f"*/{run.stem}.machine")):
         readings = map(json.loads, path.read_text().splitlines())
         within = [it for it in readings if began <= it["time"] <= began + seconds]
-        rows[path.parent.name] = Machine(path.parent.name, within).figures()
+        if len(within) > 1:
+            rows[path.parent.name] = Machine(path.parent.name, within).figures()
+        else:
+            print(path.parent.name, "recorded nothing in the measured seconds")
     servers = {name: row for name, row in rows.items() if "sync ms" in row}
     print("| | Mean | Half | 90% | Last | Which |\n|---|---|---|---|---|---|")
     for figure in dict.fromkeys(figure for row in servers.values() for figure in row):
