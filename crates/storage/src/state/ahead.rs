@@ -2,7 +2,7 @@
 //!
 //! One by one, each would wait for the disk in its turn. Each system call also leaves the processor's caches cold for the
 //! next search of an index. So this finds all the keys' blocks, then has the kernel begin on them all, and reads
-//! each only when it is asked for.
+//! each only when it is asked for. Blocks that the kernel is unlikely to cache are read [directly](super::direct), all at once.
 //!
 //! Invariant: it gives what its version does, and makes the same checks.
 
@@ -19,6 +19,7 @@ use lockstep_model::{
 use super::{
     TableStore,
     block::Pointer,
+    direct::Batch,
     table::{Source, Table},
     version::Version,
 };
@@ -29,7 +30,9 @@ type Place = Option<(Arc<Table>, Pointer)>;
 pub struct Ahead<'a> {
     store: &'a TableStore,
     version: Arc<Version>,
-    keys: Vec<(Blob, Place)>,
+    /// Each with its number in the batch, if it is there.
+    keys: Vec<(Blob, Place, Option<usize>)>,
+    batch: Batch,
     /// They are asked for in their order, but some not at all.
     passed: AtomicUsize,
 }
@@ -42,10 +45,19 @@ impl<'a> Ahead<'a> {
             let block = version.find_in_tables(Source::Disk, &key, |table| {
                 Ok(Some((table.clone(), table.block_of(Source::Disk, &key)?)))
             })?;
-            placed.push((key, block));
+            placed.push((key, block, None));
         }
-        placed.iter().flat_map(|it| &it.1).for_each(|(table, block)| table.begin_read(*block));
-        Ok(Ahead { store, version, keys: placed, passed: 0.into() })
+        let mut direct = Vec::new();
+        for (_, place, number) in &mut placed {
+            if let Some((table, block)) = &*place
+                && let Some(file) = table.begin_read(*block)
+            {
+                *number = Some(direct.len());
+                direct.push((file, block.offset, block.bytes as usize));
+            }
+        }
+        let batch = Batch::read(&direct);
+        Ok(Ahead { store, version, keys: placed, batch, passed: 0.into() })
     }
 }
 
@@ -54,8 +66,14 @@ impl View for Ahead<'_> {
         let passed = self.passed.load(Relaxed);
         if let Some(skipped) = self.keys[passed..].iter().position(|it| *it.0 == *key) {
             self.passed.store(passed + skipped + 1, Relaxed);
-            let Some((table, block)) = &self.keys[passed + skipped].1 else { return Ok(None) };
-            if let Some(found) = table.get_in(Source::Disk, *block, key)? {
+            let (_, Some((table, block)), number) = &self.keys[passed + skipped] else {
+                return Ok(None);
+            };
+            let found = match number.and_then(|it| self.batch.get(it)) {
+                Some(bytes) => table.get_among(bytes, *block, key)?,
+                None => table.get_in(Source::Disk, *block, key)?,
+            };
+            if let Some(found) = found {
                 return Ok(found);
             }
         }

@@ -4,7 +4,7 @@
 //! [manifest]. There is no write-ahead log, no memtable and no cache of rows, since the executor has all three.
 //!
 //! - [block], [filter], [table] and [writer] are the files, and the checks that make a read certain.
-//! - [run], [merged] and [version] read many tables as one map, and [ahead] reads many keys together.
+//! - [run], [merged] and [version] read many tables as one map, and [ahead] reads many keys together, if need be [direct]ly.
 //! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it. [weeding] spares scans the deleted rows,
 //!   and [splicing] keeps the files few.
 //! - [space] says what fits on the disk, and [clearing] helps a commit that does not.
@@ -21,6 +21,7 @@ mod block;
 mod checker;
 mod clearing;
 mod compaction;
+mod direct;
 mod filter;
 mod incoming;
 mod manifest;
@@ -89,6 +90,8 @@ const MAX_SAMPLED_KEYS: usize = 96;
 const MAX_SAMPLED_KEYS_WHEN_SHORT: usize = 4096;
 /// Several times the highest floor.
 const AMPLE_BYTES: u64 = 2 << 30;
+/// The kernel is taken to cache too little of a store that is this many times the cache of rows. That is twice the default budget.
+const CACHED_STORE_FACTOR: u64 = 16;
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const WAIT_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -163,6 +166,8 @@ impl TableStore {
             next_number: 1.into(),
             spare_page_bytes,
             is_in_memory,
+            max_cached_bytes: CACHED_STORE_FACTOR * memory.cache_bytes as u64,
+            outgrows_memory: false.into(),
         });
         let policy = Policy {
             checkpoint_bytes: memory.checkpoint_bytes as u64,
@@ -260,6 +265,8 @@ impl TableStore {
         let mut state = self.tree.state();
         let version = self.tree.current();
         let table_bytes = version.bytes() + state.retired_bytes();
+        let directory = &self.tree.directory;
+        directory.outgrows_memory.store(table_bytes > directory.max_cached_bytes, Relaxed);
         state.policy.strict_room_bytes = space.room(table_bytes, table_bytes);
         let with_kept = Space { kept_bytes: state.kept_bytes(&version), ..*space };
         state.policy.room_bytes = with_kept.room(table_bytes, table_bytes);

@@ -27,33 +27,51 @@ pub fn bytes_of(run: &[Arc<Table>]) -> u64 {
 /// How many tables end before `key`.
 #[inline]
 pub fn tables_before(run: &[Arc<Table>], key: &[u8]) -> Result<usize, Fault> {
-    let count = unchecked_tables_before(run, key);
+    let count = run.partition_point(|table| blob::compare(&table.outline.last, key).is_lt());
     // A damaged bound that has misled the search is next to where the search ended.
     let neighbours = run.iter().skip(count.saturating_sub(1)).take(2);
     neighbours.map(|table| table.bounds()).try_for_each(|it| it.map(drop)).map(|()| count)
 }
 
+/// How each of a run's tables ends. A search among the tables themselves would miss the processor's cache twice in each step.
+pub struct Guide(Vec<u128>);
+
+impl Guide {
+    pub fn of(run: &[Arc<Table>]) -> Guide {
+        Guide(run.iter().map(|table| Guide::head_of(&table.outline.last)).collect())
+    }
+
+    /// Too few if the key begins as the last keys of some do.
+    #[inline]
+    pub fn tables_before(&self, key: &[u8]) -> usize {
+        let head = Guide::head_of(key);
+        self.0.partition_point(|&last| last < head)
+    }
+
+    #[inline]
+    fn head_of(key: &[u8]) -> u128 {
+        let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+        u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+    }
+}
+
+/// `guess` is its likely place.
 #[inline]
 pub fn table_around<'a>(
     run: &'a [Arc<Table>],
     key: &[u8],
+    guess: usize,
 ) -> Result<Option<&'a Arc<Table>>, Fault> {
-    match run.get(unchecked_tables_before(run, key)) {
-        // Tables do not overlap, so this one's bounds alone show that no other has the key.
-        Some(table)
-            if let (first, last) = table.bounds()?
-                && blob::compare(first, key).is_le()
-                && blob::compare(key, last).is_le() =>
-        {
-            Ok(Some(table))
-        }
-        _ => tables_before(run, key).map(|_| None),
+    // Tables do not overlap, so one's bounds alone show that no other has the key.
+    let if_around = |at: usize| {
+        let Some(table) = run.get(at) else { return Ok(None) };
+        let (first, last) = table.bounds()?;
+        Ok((blob::compare(first, key).is_le() && blob::compare(key, last).is_le()).then_some(table))
+    };
+    match if_around(guess)? {
+        None => if_around(tables_before(run, key)?),
+        found => Ok(found),
     }
-}
-
-#[inline]
-fn unchecked_tables_before(run: &[Arc<Table>], key: &[u8]) -> usize {
-    run.partition_point(|table| blob::compare(&table.outline.last, key).is_lt())
 }
 
 /// The keys from `from` up to `to`, which is not among them.

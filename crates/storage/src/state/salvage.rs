@@ -145,7 +145,7 @@ impl Salvage for Salvaged {
         let Some(depth) = around.map(|hole| hole.depth).min() else { return Ok(true) };
         for (run, from) in self.version.families[family_of(key)].runs()?.take(depth + 1) {
             if from <= key
-                && let Some(table) = run::table_around(run, key)?
+                && let Some(table) = run::table_around(run, key, 0)?
                 && table.may_have(Source::Disk, filter::hash_of(key))?
                 && table.get(Source::Disk, key)?.is_some()
             {

@@ -17,7 +17,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     block::{self, Block, Pointer},
     filter::{self, LINE_BYTES},
-    parity,
+    parity, uncached,
 };
 use crate::files::{self, damage, disk_fault};
 
@@ -68,6 +68,9 @@ pub struct Directory {
     pub spare_page_bytes: AtomicUsize,
     /// Whether it is on a tmpfs, which refuses `RWF_NOWAIT` although it has no disk to wait for.
     pub is_in_memory: bool,
+    pub max_cached_bytes: u64,
+    /// Whether the tables have more than that. A smaller store only has to be read once.
+    pub outgrows_memory: AtomicBool,
 }
 
 impl Directory {
@@ -129,6 +132,8 @@ pub struct Table {
     pub id: TableId,
     pub outline: Outline,
     file: File,
+    /// The same, for reads past the kernel's cache.
+    direct_file: OnceLock<Option<File>>,
     pages: Box<[OnceLock<Box<[u8]>>]>,
     directory: Arc<Directory>,
     misses: Misses,
@@ -137,17 +142,25 @@ pub struct Table {
 /// How many of a table's latest reads have missed the kernel's cache, out of 248. If most have, a reader that must not wait leaves
 /// the table alone, and the index is searched only once, by a job that [reads ahead](super::ahead).
 #[derive(Default)]
-struct Misses(AtomicU8);
+struct Misses {
+    share: AtomicU8,
+    direct_reads: AtomicU8,
+}
 
 impl Misses {
+    /// Now and then a read must go through the kernel's cache, to fill it and to find out whether that pays.
+    fn is_due_for_trial(&self) -> bool {
+        self.direct_reads.fetch_add(1, Relaxed) % 16 == 15
+    }
+
     fn note(&self, has_missed: bool) {
-        let share = self.0.load(Relaxed);
-        self.0.store((share - share / 8).saturating_add(31 * u8::from(has_missed)), Relaxed);
+        let share = self.share.load(Relaxed);
+        self.share.store((share - share / 8).saturating_add(31 * u8::from(has_missed)), Relaxed);
     }
 
     /// Two in three. A job in vain costs about twice as much as a search in vain.
     fn are_likely(&self) -> bool {
-        self.0.load(Relaxed) > 165
+        self.share.load(Relaxed) > 165
     }
 }
 
@@ -179,7 +192,8 @@ impl Table {
         // The kernel would read ahead by megabytes, with every fsync on the disk waiting behind.
         _ = fadvise(&file, 0, None, Advice::Random);
         let pages = (0..outline.pages).map(|_| OnceLock::new()).collect();
-        Table { id, outline, file, pages, directory: directory.clone(), misses: Misses::default() }
+        let (direct_file, misses) = Default::default();
+        Table { id, outline, file, direct_file, pages, directory: directory.clone(), misses }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -228,22 +242,39 @@ impl Table {
         key: &[u8],
     ) -> Result<Option<Found>, Fault> {
         with_buffer(|bytes| {
-            self.read_block(source, block, Bound::Included(key), bytes)?;
-            let mut entries = self.parse(bytes)?.entries();
-            let found = entries.find(|it| blob::equal(it.0, key)).map(|it| it.1.map(Blob::from));
-            self.check(bytes, block.offset).map(|()| found)
+            self.read(source, block.offset, block.bytes as usize, bytes)?;
+            self.get_among(bytes, block, key)
         })
     }
 
-    /// Has the kernel fetch a block, without waiting for it.
-    pub fn begin_read(&self, Pointer { offset, bytes, .. }: Pointer) {
-        match bytes as usize {
+    /// The same, in what has been read as that block.
+    pub fn get_among(
+        &self,
+        bytes: &[u8],
+        block: Pointer,
+        key: &[u8],
+    ) -> Result<Option<Found>, Fault> {
+        let mut entries = self.right_block(bytes, block, Bound::Included(key))?.entries();
+        let found = entries.find(|it| blob::equal(it.0, key)).map(|it| it.1.map(Blob::from));
+        self.check(bytes, block.offset).map(|()| found)
+    }
+
+    /// Has the kernel fetch a block, without waiting for it. Or gives the file from which to read it [directly](super::direct).
+    pub fn begin_read(&self, Pointer { offset, bytes, .. }: Pointer) -> Option<&File> {
+        // Otherwise a reader that must not wait has tried the block, so it would now pass for a cached one.
+        let is_untried = self.misses.are_likely() && bytes as usize <= MAX_QUICK_READ_BYTES;
+        if !is_untried {
+            self.read_ahead(offset, bytes as usize);
+        } else if self.directory.outgrows_memory.load(Relaxed)
+            && !self.misses.is_due_for_trial()
+            && let Some(file) = self.direct_file.get_or_init(|| uncached::open(&self.path()).ok())
+        {
+            return Some(file);
+        } else {
             // Unlike advice, this tells whether the block was cached.
-            bytes @ ..=MAX_QUICK_READ_BYTES => {
-                _ = with_buffer(|buffer| self.read(Source::Memory, offset, bytes, buffer))
-            }
-            bytes => self.read_ahead(offset, bytes),
+            _ = with_buffer(|buffer| self.read(Source::Memory, offset, bytes as usize, buffer));
         }
+        None
     }
 
     /// The filter's line for a hash, unchecked, if that is in memory.
@@ -277,7 +308,8 @@ impl Table {
         bytes: &mut Vec<u8>,
     ) -> Result<u64, Fault> {
         let pointer = self.search_index(source, end)?;
-        self.read_block(source, pointer, end, bytes).map(|()| pointer.offset)
+        self.read(source, pointer.offset, pointer.bytes as usize, bytes)?;
+        self.right_block(bytes, pointer, end).map(|_| pointer.offset)
     }
 
     fn search_index(&self, source: Source, end: Bound<&[u8]>) -> Result<Pointer, Fault> {
@@ -294,21 +326,19 @@ impl Table {
         Ok(pointer)
     }
 
-    fn read_block(
+    /// The index is not trusted. The block must show that it is the one with the last entry up to `end`.
+    fn right_block<'a>(
         &self,
-        source: Source,
+        bytes: &'a [u8],
         pointer: Pointer,
         end: Bound<&[u8]>,
-        bytes: &mut Vec<u8>,
-    ) -> Result<(), Fault> {
+    ) -> Result<Block<'a>, Fault> {
         let is_within = |key: &[u8]| is_up_to(key, end);
-        self.read(source, pointer.offset, pointer.bytes as usize, bytes)?;
-        // The index is not trusted. The block must show that it is the right one.
         let block = self.parse(bytes)?;
         let begins_within = block.entries().next().is_some_and(|it| is_within(it.0));
         let has_entries = pointer.offset < self.outline.entry_bytes;
         match has_entries && begins_within && !block.next_key.is_some_and(is_within) {
-            true => Ok(()),
+            true => Ok(block),
             false => Err(self.damaged("its index or a block")),
         }
     }

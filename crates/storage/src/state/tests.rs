@@ -239,6 +239,26 @@ fn a_table_whose_reads_miss_the_kernels_cache_is_left_to_jobs_until_theirs_hit()
     assert_eq!(store.get_at_once(b"/a"), at_first);
 }
 
+#[test]
+fn direct_reads_give_what_others_do_and_notice_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    let (version, keys) = two_tables(&dir);
+    let store = open(&dir);
+    store.tree.directory.outgrows_memory.store(true, Relaxed);
+    let reads = |view: &dyn View| Vec::from_iter(keys.iter().map(|key| view.get(key)));
+    let sound = reads(&version);
+    let ahead = || {
+        store.tree.current().tables().for_each(|table| (0..20).for_each(|_| table.note_miss()));
+        store.read_ahead(keys.clone()).unwrap()
+    };
+    let (before, path) = (ahead(), version.tables().last().unwrap().path());
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    assert_eq!(reads(&*before), sound, "its blocks were read before the damage");
+    assert!(reads(&*ahead()).iter().any(|it| matches!(it, Err(Fault::Corrupt(_)))));
+}
+
 /// An old table, and a newer one of three blocks that replaces, deletes and adds rows.
 fn two_tables(dir: &TempDir) -> (Version, Vec<Blob>) {
     let (store, keys) = (open(dir), Vec::from_iter((0..9).map(|it| Blob::from(format!("/{it}")))));

@@ -11,7 +11,7 @@ use std::{
 /// The least that is read at once.
 pub const READ_BYTES: usize = 256 << 10;
 /// Of the offset, the length and the memory of a read that passes the cache.
-const ALIGNMENT: usize = 4096;
+pub const ALIGNMENT: usize = 4096;
 
 pub struct Uncached {
     file: File,
@@ -20,13 +20,16 @@ pub struct Uncached {
     held: Range<u64>,
 }
 
+pub fn open(path: &Path) -> io::Result<File> {
+    match File::options().read(true).custom_flags(libc::O_DIRECT).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => File::open(path),
+        file => file,
+    }
+}
+
 impl Uncached {
     pub fn open(path: &Path) -> io::Result<Uncached> {
-        let file = match File::options().read(true).custom_flags(libc::O_DIRECT).open(path) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => File::open(path),
-            file => file,
-        };
-        Ok(Uncached { file: file?, buffer: Vec::new(), held: 0..0 })
+        Ok(Uncached { file: open(path)?, buffer: Vec::new(), held: 0..0 })
     }
 
     pub fn bytes(&self) -> u64 {

@@ -3,7 +3,10 @@
 //! Each [family](lockstep_model::store::FAMILY_STARTS) of keys is a stack of *layers*, in which a newer layer hides
 //! what older ones say of its keys. A layer is one [run](super::run), unless it is still being merged from several.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use lockstep_model::{
     Blob,
@@ -16,7 +19,7 @@ use smallvec::SmallVec;
 use super::{
     block, filter,
     merged::Merged,
-    run::{self, Keys, Run},
+    run::{self, Guide, Keys, Run},
     table::{Source, Table},
     weeding,
 };
@@ -27,6 +30,17 @@ pub const MIN_LASTING_BYTES: u64 = 256 << 10;
 #[derive(Clone, Default)]
 pub struct Version {
     pub families: [Family; FAMILY_STARTS.len()],
+    guides: Guides,
+}
+
+/// By family, one for each of its runs. They are made at the first look-up, so a copy that is to be edited has none.
+#[derive(Default)]
+struct Guides([OnceLock<Vec<Guide>>; FAMILY_STARTS.len()]);
+
+impl Clone for Guides {
+    fn clone(&self) -> Guides {
+        Guides::default()
+    }
 }
 
 #[derive(Clone, Default)]
@@ -216,9 +230,20 @@ impl Version {
         let hash = filter::hash_of(key);
         // Each filter is a cache miss, so all are fetched together.
         let (mut tables, mut lines) = (SmallVec::<[_; 32]>::new(), Burst::new());
-        for (run, from) in self.families[family_of(key)].runs()? {
+        let (family, guides) = (&self.families[family_of(key)], &self.guides.0[family_of(key)]);
+        let guides = guides.get_or_init(|| {
+            family
+                .layers
+                .iter()
+                .rev()
+                .flat_map(Layer::runs)
+                .map(|(run, _)| Guide::of(run))
+                .collect()
+        });
+        for (number, (run, from)) in family.runs()?.enumerate() {
+            let guess = guides.get(number).map_or(0, |it| it.tables_before(key));
             if (from.is_empty() || from <= key)
-                && let Some(table) = run::table_around(run, key)?
+                && let Some(table) = run::table_around(run, key, guess)?
             {
                 table.cached_line(hash).inspect(|&line| lines.add(line));
                 tables.push(table);
