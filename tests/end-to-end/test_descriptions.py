@@ -28,6 +28,8 @@ OPERATIONS = {
     for method, operation in item.items()
     if method != "parameters"
 }
+# Of a stream, only the first event is read.
+JSON_KINDS = ("application/json", "text/event-stream")
 WASM = (ROOT / "examples/marketplace/marketplace.wasm").read_bytes()
 
 
@@ -61,9 +63,13 @@ def http(
     token = cluster.env["LOCKSTEP_TOKEN"] if token is None else token
     connection.request(method, path, body, {"authorization": f"Bearer {token}"} if token else {})
     response = connection.getresponse()
-    kind, text = response.getheader("content-type", "").split(";")[0], response.read()
+    kind = response.getheader("content-type", "").split(";")[0]
+    if kind == "text/event-stream":
+        text = next(line[6:] for line in response if line.startswith(b"data: "))
+    else:
+        text = response.read()
     connection.close()
-    return response.status, kind, json.loads(text) if kind == "application/json" else text
+    return response.status, kind, json.loads(text) if kind in JSON_KINDS else text
 
 
 def channel_to(cluster: Cluster, node: str) -> grpc.Channel:
@@ -125,7 +131,7 @@ def test_every_operation_answers_as_described(cluster: Cluster) -> None:
         assert status == code, answer
         responses = operation["responses"]
         response = resolve(responses.get(str(code)) or responses[f"{code // 100}XX"])
-        answer = answer if kind == "application/json" else answer.decode()
+        answer = answer if kind in JSON_KINDS else answer.decode()
         validate(answer, response["content"][kind]["schema"])
 
     cursor = http(cluster, "GET", "/v1/changes")[2]["cursor"]
@@ -161,6 +167,9 @@ def test_every_operation_answers_as_described(cluster: Cluster) -> None:
     expect(200, "call")
     expect(200, "changes", query=f"?from={cursor}")
     expect(410, "changes", query="?from=1.0")
+    expect(200, "watch", query="?prefix=%7Bann%7D/")
+    expect(400, "watch", query="?prefix=ann")
+    expect(200, "watch_many")
     expect(200, "get_hash", node="rep-0-0")
     expect(421, "get_hash")
     expect(504, "get_hash", query="?epoch=99999999999", node="rep-0-0")

@@ -43,6 +43,17 @@ impl FeedTransaction {
     }
 }
 
+impl WatchUpdate {
+    /// Brings a copy of the watched rows up to this update's epoch.
+    pub fn apply_to(&self, rows: &mut std::collections::BTreeMap<Vec<u8>, Vec<u8>>) {
+        if self.fresh {
+            rows.clear();
+        }
+        rows.extend(self.rows.iter().map(|row| (row.key.to_vec(), row.value.to_vec())));
+        self.deleted.iter().for_each(|key| _ = rows.remove(&key[..]));
+    }
+}
+
 impl node::Group {
     /// The words that JSON and metrics use: its members' role, its own kind, and its number.
     pub fn labels(self) -> (&'static str, &'static str, u32) {

@@ -38,6 +38,7 @@ mod trial;
 mod up;
 mod upgrade;
 mod verify;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -96,6 +97,7 @@ enum Command {
     Backup(backup::Args),
     Restore(restore::Args),
     Timers(timers::Args),
+    Watch(watch::Args),
     Changes(changes::Args),
     Explain(explain::Args),
     Export(export::Args),
@@ -152,6 +154,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Backup(args) => block_on(backup::run(args)),
         Command::Restore(args) => block_on(restore::run(args)),
         Command::Timers(args) => block_on(timers::run(args)),
+        Command::Watch(args) => block_on(watch::run(args)),
         Command::Changes(args) => block_on(changes::run(args)),
         Command::Explain(args) => block_on(explain::run(args)),
         Command::Export(args) => block_on(export::run(args)),

@@ -157,6 +157,11 @@ impl Nodes {
         places.iter().filter(|it| is_sequencer(&it.node)).map(|it| it.node.name.clone()).collect()
     }
 
+    /// The nodes where they are now.
+    pub fn located(&self) -> Vec<api::Node> {
+        self.places.read().unwrap().iter().map(|it| it.node.clone()).collect()
+    }
+
     pub fn channels(&self) -> Vec<(api::Node, Signed)> {
         let sign =
             |place: &Place| (place.node.clone(), self.credentials.sign(place.channel.clone()));

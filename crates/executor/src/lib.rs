@@ -12,7 +12,7 @@
 //! - `schedule`: the lock queues that decide when each task runs.
 //! - `exchange`: loans, by which a transaction uses the rows of several partitions.
 //! - `state` and `checkpoint`: the rows in memory, and how they become durable.
-//! - `reads`: reads that are in no log, and take no locks.
+//! - `reads`: reads that are in no log, and take no locks. `watches`: those that go on with the changes.
 //! - `repair`: what happens to a replica that is wrong or too far behind.
 //! - `changes`: the record of what transactions did. `query` has what readers may ask of it.
 //! - `moves`: how slots pass to another partition.
@@ -44,11 +44,12 @@ mod schedule;
 pub mod settled;
 mod state;
 mod subscription;
+mod watches;
 
 pub use bulk::{Beginning, BuildError, Built, SlotRows, StoreBuilder, read_slot, row_order};
 pub use checkpoint::stored_watermark;
 pub use job::{Done, Job, Urgency};
-use lockstep_model::{Counters, Epoch, NodeId, message::Message, prefetch, read};
+use lockstep_model::{Counters, Epoch, NodeId, message::Message, prefetch, read, watch};
 pub use memo::Memo;
 pub use reads::ReadId;
 pub use repair::scrub_stored;
@@ -68,6 +69,7 @@ pub struct Effects {
     pub jobs: Vec<Job>,
     pub answers: Vec<(query::QueryId, query::Answer)>,
     pub reads: Vec<(ReadId, Result<read::Found, read::Decline>)>,
+    pub watches: Vec<(watch::StreamId, watch::Reply)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -84,6 +86,7 @@ pub struct Status {
     /// Whether it has fetched its state, and has yet to find that the rows add up to their hash.
     pub is_unproven: bool,
     pub open_snapshots: u64,
+    pub watches: u64,
     /// How many more bytes of rows fit on its disk. `None` until it runs on its store.
     pub disk_room_bytes: Option<u64>,
     /// The newest epoch that it has been fed, which is therefore committed. `None` until it has

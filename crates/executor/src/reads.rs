@@ -22,12 +22,13 @@ use lockstep_model::{
     message::{Message, Payer, Relayed, Up},
     quota,
     read::{Asked, Bound, BoundedRead, Decline, Floors, Found, Moment, Replied},
-    txn::ReadWriteSet,
+    txn::{Access, ReadWriteSet},
 };
 
 use crate::{
     context::Context,
     schedule::{Miss, Scheduler, View},
+    state::Load,
 };
 
 /// Larger rows would hold up the results that share the sequencers' links, so they go through the log and its gates.
@@ -120,6 +121,16 @@ impl Reads {
         self.floors.hear(ticket, floor);
     }
 
+    pub fn moment(&self, time: Time) -> Moment {
+        Moment { time, wall_ms: self.wall_ms }
+    }
+
+    /// For one who reads from the scheduler without a line here.
+    pub fn keep_past(&mut self, scheduler: &mut Scheduler, context: &Context) {
+        self.wanted_until = Some(context.now + context.tuning.reads.linger);
+        scheduler.keep_past(Some(context.tuning.reads.patience), context.now);
+    }
+
     fn queue(
         &mut self,
         from: Reader,
@@ -129,7 +140,7 @@ impl Reads {
         context: &mut Context,
     ) {
         let (now, tuning) = (context.now, &context.tuning.reads);
-        let arrived = Moment { time: now, wall_ms: self.wall_ms };
+        let arrived = self.moment(now);
         let deadline = now + timeout.min(tuning.patience);
         let read = Read { from, txn, arrived, deadline, retry_at: now, loads: 0 };
         self.wanted_until = Some(now + tuning.linger);
@@ -173,13 +184,11 @@ impl Reads {
             let hop = dispatcher.unwrap_or(NodeId::Sequencer(context.feeding_lane(), from.zone()));
             context.send(hop, Message::Relay { from, to, via: to.zone(), body });
         }
-        if let Some(dispatcher) = dispatcher {
-            if self.floors.due(now, &tuning).is_some_and(|due| now >= due) {
-                let ticket = context.random.u64(..);
-                self.floors.ask(ticket, Moment { time: now, wall_ms: self.wall_ms });
-                context.send(dispatcher, Up::WantFloor(ticket));
-            }
-            self.floors.due(now, &tuning).inspect(|&due| context.wake_by(due));
+        let now = self.moment(now);
+        if let Some(dispatcher) = dispatcher
+            && let Some(ticket) = ask_if_due(&mut self.floors, now, context)
+        {
+            context.send(dispatcher, Up::WantFloor { ticket, is_watched: false });
         }
     }
 
@@ -210,9 +219,7 @@ impl Reads {
                 Some(source) => self.attempt(tenant, &mut read, source, context),
                 None => Err(Unserved::Declined(Decline::Behind)),
             };
-            let nanos = READ_NANOS
-                + STEP_NANOS * self.view.steps
-                + (read.txn.len() + self.view.rows.len()) / BYTES_PER_NANO;
+            let nanos = nanos_of(&self.view) + read.txn.len() / BYTES_PER_NANO;
             spent_nanos += nanos;
             if nanos > context.tuning.reads.turn_nanos {
                 line.rests_until = now + Duration::from_nanos(3 * nanos as u64);
@@ -291,14 +298,7 @@ impl Reads {
                 Miss::Forgotten => Unserved::Declined(Decline::Pending),
                 Miss::TooLarge => Unserved::Declined(Decline::TooLarge),
                 Miss::Cold(load) => {
-                    // Nobody knows how much a prefix has, so each load may bring more than the last.
-                    let rows = accesses.iter().map(|it| it.range().map_or(1, |it| it.limit)).sum();
-                    let allowance = Allowance::covering(Size { rows, bytes: 0 }, 0);
-                    let allowance = allowance.raised_by(read.loads).min(limit);
-                    read.loads = (read.loads + 1).min(Allowance::FULL.level());
-                    let loads =
-                        scheduler.state_mut().cold_rows(Some(load), accesses.iter(), allowance);
-                    scheduler.request(loads, Payer::of_loads(tenant, allowance), None);
+                    load_rows(scheduler, load, &accesses, &mut read.loads, (tenant, limit));
                     Unserved::Waits(Decline::Behind)
                 }
             })
@@ -321,4 +321,33 @@ impl Reads {
             }
         }
     }
+}
+
+/// Gives the ticket of a question that is to be sent now.
+pub fn ask_if_due(floors: &mut Floors, now: Moment, context: &mut Context) -> Option<u64> {
+    let tuning = context.tuning.reads;
+    let is_due = floors.due(now.time, &tuning).is_some_and(|due| now.time >= due);
+    let ticket = is_due.then(|| context.random.u64(..)).inspect(|&it| floors.ask(it, now));
+    floors.due(now.time, &tuning).inspect(|&due| context.wake_by(due));
+    ticket
+}
+
+/// About how long a read has taken.
+pub fn nanos_of(view: &View) -> usize {
+    READ_NANOS + STEP_NANOS * view.steps + view.rows.len() / BYTES_PER_NANO
+}
+
+/// Asks for a read's cold rows. Nobody knows how much a prefix has, so each of its `loads` may bring more than the last.
+pub fn load_rows(
+    scheduler: &mut Scheduler,
+    missed: Load,
+    accesses: &[Access],
+    loads: &mut u8,
+    (tenant, limit): (Tenant, Allowance),
+) {
+    let rows = accesses.iter().map(|it| it.range().map_or(1, |it| it.limit)).sum();
+    let allowance = Allowance::covering(Size { rows, bytes: 0 }, 0).raised_by(*loads).min(limit);
+    *loads = (*loads + 1).min(Allowance::FULL.level());
+    let cold = scheduler.state_mut().cold_rows(Some(missed), accesses.iter(), allowance);
+    scheduler.request(cold, Payer::of_loads(tenant, allowance), None);
 }

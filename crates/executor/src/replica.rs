@@ -22,6 +22,7 @@ use lockstep_model::{
     read::BoundedRead,
     store::Fault,
     tuning::Tuning,
+    watch::{self, StreamId},
 };
 
 use crate::{
@@ -38,6 +39,7 @@ use crate::{
     running::Running,
     schedule::{Hashes, NoHash},
     state::RecordShares,
+    watches::Watches,
 };
 
 /// A replay may wait for a lender that waits for a checkpoint.
@@ -51,6 +53,7 @@ pub struct Replica {
     /// The damaged siblings for which a job reads rows.
     borrowers: Vec<NodeId>,
     reads: Reads,
+    watches: Watches,
     reported: Option<(Watermark, Time)>,
     /// When to tell the siblings this replica's share for records again.
     next_record_share: Time,
@@ -118,6 +121,7 @@ impl Replica {
             seed_search: SeedSearch::default(),
             borrowers: Vec::new(),
             reads: Reads::default(),
+            watches: Watches::default(),
             reported: None,
             next_record_share: now,
             next_recheck: now,
@@ -191,7 +195,10 @@ impl Replica {
             {
                 self.reads.hear_reads((from, *boot), reads.clone(), context)
             }
-            (_, Message::Down(Down::Floor(ticket, floor))) => self.reads.hear_floor(ticket, floor),
+            (_, Message::Down(Down::Floor(ticket, floor))) => {
+                self.reads.hear_floor(ticket, floor);
+                self.watches.hear_floor(ticket, floor);
+            }
             (_, Message::Relay { body, .. }) if *body == Relayed::Suspect => self.recheck(),
             (Phase::Running(_), Message::Down(Down::Alarm(age))) => {
                 let since = now.before(age);
@@ -225,6 +232,11 @@ impl Replica {
     pub fn read(&mut self, now: Time, id: ReadId, read: BoundedRead) {
         self.context.now = now;
         self.reads.take(id, read, &mut self.context);
+    }
+
+    /// The replies are among the effects of later polls. The times are as for a [read](Replica::read).
+    pub fn watch(&mut self, now: Time, stream: StreamId, request: watch::Request) {
+        self.watches.take(stream, request, self.reads.moment(now));
     }
 
     /// In milliseconds. It may be wrong by any amount: only its progress counts, and only towards the age of reads.
@@ -317,7 +329,7 @@ impl Replica {
             Phase::Running(running) => {
                 let winding_down =
                     self.donor_search.has_offer(context.now) || self.seed_search.is_whole();
-                running.poll(winding_down, &mut self.reads, context)?;
+                running.poll(winding_down, (&mut self.reads, &mut self.watches), context)?;
             }
             Phase::Transferring(transfer, _) => transfer.poll(context),
             Phase::Mending(mending) => mending.poll(context),
@@ -338,6 +350,7 @@ impl Replica {
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => {}
         }
         if !matches!(self.phase, Phase::Running(_)) {
+            self.watches.poll(None, &mut self.reads, &mut self.context);
             self.reads.poll(None, &mut self.context);
         }
         self.report_checkpoint();
@@ -347,6 +360,7 @@ impl Replica {
         effects.jobs.append(&mut self.context.effects.jobs);
         effects.answers.append(&mut self.context.effects.answers);
         effects.reads.append(&mut self.context.effects.reads);
+        effects.watches.append(&mut self.context.effects.watches);
         Ok(self.context.wake)
     }
 
@@ -459,6 +473,7 @@ impl Replica {
                 status.is_unproven = running.probation.is_some();
                 status.notes.extend(running.probation.as_ref().map(|it| it.note()));
                 status.open_snapshots = running.open_snapshots() as u64;
+                status.watches = self.watches.count() as u64;
                 status.disk_room_bytes = Some(running.disk_room_left());
                 status.received = Some(running.received());
                 status.lag_epochs = running.lag_epochs(now);

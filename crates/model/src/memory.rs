@@ -60,7 +60,10 @@ pub struct Memory {
     /// The rows that a replica is reading from disk.
     pub load_bytes: usize,
     /// The values that recent writes have replaced, which a replica keeps for reads of earlier epochs.
+    /// As much again is for the writes that watches have yet to be given.
     pub undo_bytes: usize,
+    /// A replica's watches.
+    pub watch_bytes: usize,
     /// The pieces of a state transfer that are on their way. A donor keeps as many for each sibling.
     pub transfer_bytes: usize,
     /// The slices and row sets that a replica keeps for a sibling that is behind, until they move to
@@ -114,6 +117,7 @@ impl Memory {
             inbox_bytes: part,
             load_bytes: part,
             undo_bytes: part / 2,
+            watch_bytes: 2 * part,
             transfer_bytes: part,
             archive_bytes: part,
             archive_disk_bytes: 256 * part,

@@ -69,7 +69,7 @@ impl Message {
             )
             | Message::Down(Down::Watermarks(_) | Down::RoundTrip(_))
             | Message::Down(Down::WallTime(..) | Down::Floor(..))
-            | Message::Up(Up::WantFloor(_) | Up::Load(_))
+            | Message::Up(Up::WantFloor { .. } | Up::Load(_))
             | Message::Order(Order::Load(..))
             | Message::Order(Order::Checkpoint { .. })
             | Message::Down(Down::WantCheckpoint(_))

@@ -133,13 +133,9 @@ pub fn push_row(out: &mut Vec<u8>, key: &[u8], value: &[u8]) {
     let row_bytes = field_bytes(key.len()) + field_bytes(value.len());
     out.reserve(field_bytes(row_bytes));
     let parts = [(row_bytes, &[][..]), (key.len(), key), (value.len(), value)];
-    for (field, (mut length, bytes)) in FIELDS.into_iter().zip(parts) {
+    for (field, (length, bytes)) in FIELDS.into_iter().zip(parts) {
         out.push(field);
-        while length >= 0x80 {
-            out.push(length as u8 | 0x80);
-            length >>= 7;
-        }
-        out.push(length as u8);
+        crate::watch::push_varint(out, length as u64);
         out.extend_from_slice(bytes);
     }
 }

@@ -32,7 +32,7 @@ use crate::{
     registrar::RegistrarDriver,
     retired_logs::RefillDriver,
 };
-use lockstep_frontend::{Command, HashQuery, Readers, Refill, Report, Vitals};
+use lockstep_frontend::{Command, HashQuery, Readers, Refill, Report, Vitals, Watchers};
 
 /// Twice the usual time between checkpoints. A replica whose disk has stalled serves on from memory, so nothing else shows it.
 const DISK_STALLED_AFTER: Duration = Duration::from_secs(20);
@@ -141,7 +141,7 @@ fn run_core(
     let mut vitals = Vitals::new(folder.data_dir(), reactor);
     let mut doubted = Doubted::find(folder)?;
     let (mut queries, mut askers) = (0, BTreeMap::new());
-    let mut readers = Readers::default();
+    let (mut readers, mut watchers) = (Readers::default(), Watchers::default());
     let mut drain = Drain::of_replica();
     // Gives the next deadline, or `None` if the replica stops.
     let mut turn = |reactor: &Reactor, now| -> Result<Option<Time>, NodeError> {
@@ -168,6 +168,7 @@ fn run_core(
         for command in commands {
             match command {
                 Command::Submit(batch) => readers.submit(now, batch, &mut core),
+                Command::Watch(command) => watchers.submit(now, command, &mut core),
                 Command::Report(reply) => {
                     let mut status @ Status { time, .. } = core.status(now);
                     // Whoever hears this may stop the replica.
@@ -245,6 +246,7 @@ fn run_core(
             history.publish_epoch(epoch, &[branch], Some(config));
         }
         readers.answer(effects.reads.drain(..));
+        watchers.deliver(effects.watches.drain(..));
         for (id, answer) in effects.answers.drain(..) {
             if let Some(reply) = askers.remove(&id) {
                 reply.send(answer);
@@ -332,6 +334,7 @@ fn report(mut status: Status, tables: &TableStore, damage: &Damage) -> Report {
             ("hash_disputes", status.hash_disputes),
             ("damage_found", damage.finds),
             ("open_snapshots", status.open_snapshots),
+            ("watches", status.watches),
             ("disk_full", status.is_disk_full.into()),
             ("disk_stalled", is_stalled.into()),
         ],

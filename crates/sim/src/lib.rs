@@ -49,6 +49,7 @@ mod tally;
 mod traffic;
 mod wall_clock;
 mod watch;
+mod watchers;
 mod witness;
 mod workload;
 mod world;

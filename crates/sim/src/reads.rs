@@ -18,6 +18,7 @@ use lockstep_sequencer::{SubmissionId, Wait};
 
 use crate::{
     MS, Micros, SECOND, Seen,
+    dice::Dice,
     machine::Input,
     streams::Stream,
     workload::{Kind, Workload},
@@ -59,7 +60,7 @@ impl Replaced {
     }
 
     /// The rows of a read at the end of an epoch, given the present ones.
-    fn read(
+    pub fn read(
         &self,
         accesses: &[Access],
         epoch: Epoch,
@@ -106,6 +107,17 @@ impl Readers {
     pub fn note_release(&mut self, now: Micros, epoch: Epoch) {
         self.released.push((now, epoch));
     }
+}
+
+/// Reads what some request of the load would touch.
+pub fn draw_read(mut workload: Workload, dice: &mut Dice) -> Vec<Access> {
+    let draft = Draft { id: None, ..workload.draft(dice.pick(&KINDS), 1) };
+    let Ok(Txn { read_write_set, .. }) = draft.seal(0) else { return Vec::new() };
+    let only_read = |access: &Access| match access.range() {
+        Some(range) => lockstep_model::range::KeyRange { write: false, ..range }.access().ok(),
+        None => Some(Access { prefix: access.prefix, ..Access::read(access.key.clone()) }),
+    };
+    read_write_set.accesses.iter().filter_map(only_read).collect()
 }
 
 impl World {
@@ -160,23 +172,21 @@ impl World {
         }
     }
 
+    pub(crate) fn workload_of(&mut self, stream: Stream) -> Workload {
+        let [dice, id_dice] = [(); 2].map(|()| self.streams.deal(stream));
+        Workload::new(dice, id_dice, self.scenario.tags)
+    }
+
     /// Sends a read, and goes on doing so until the world has healed.
     pub(crate) fn read_at_random(&mut self) {
-        let [dice, id_dice] = [(); 2].map(|()| self.streams.deal(Stream::Reads));
-        let mut workload = Workload::new(dice, id_dice, self.scenario.tags);
+        let workload = self.workload_of(Stream::Reads);
         let dice = &mut self.streams.deal(Stream::Reads);
         if !self.healed {
             // Now and then the nodes forget that anyone reads.
             let max_us = if dice.between(0, 499) == 0 { 4 * SECOND } else { 30 * MS };
             self.after(dice.between(0, max_us), Event::Read);
         }
-        let draft = Draft { id: None, ..workload.draft(dice.pick(&KINDS), 1) };
-        let Ok(Txn { read_write_set, .. }) = draft.seal(0) else { return };
-        let only_read = |access: &Access| match access.range() {
-            Some(range) => lockstep_model::range::KeyRange { write: false, ..range }.access().ok(),
-            None => Some(Access { prefix: access.prefix, ..Access::read(access.key.clone()) }),
-        };
-        let mut accesses = Vec::from_iter(read_write_set.accesses.iter().filter_map(only_read));
+        let mut accesses = draw_read(workload, dice);
         let Some(first) = accesses.first() else { return };
         let min_epoch = if dice.percent(30) { self.readers.seen } else { Epoch(0) };
         let bound = Bound { max_age_ms: dice.pick(&AGES_MS), min_epoch };

@@ -42,6 +42,7 @@ impl World {
         requests.extend(anywhere.iter().copied().cycle().zip(writes));
         self.demand_commits(requests);
         self.demand_end_of_moves();
+        self.demand_watches();
         self.demand_true_time();
         let wall_ms = self.logged_wall_ms();
         self.demand("every timer that was due has rung", |world| {

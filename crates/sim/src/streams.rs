@@ -36,6 +36,7 @@ pub enum Stream {
     Disk,
     /// Reads of bounded age.
     Reads,
+    Watches,
 }
 
 pub struct Streams {

@@ -52,6 +52,8 @@ pub enum Seen {
     AnswerChecked,
     BoundedReadChecked,
     StrictReadChecked,
+    WatchChangeChecked,
+    WatchCopiedAgain,
     ExecResultChecked,
     HashChecked,
     EntryChecked,

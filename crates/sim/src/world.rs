@@ -72,6 +72,7 @@ pub struct World {
     pub(crate) oracle: Oracle,
     pub(crate) audit: Audit,
     pub(crate) readers: crate::reads::Readers,
+    pub(crate) watchers: crate::watchers::Watchers,
     pub(crate) backups: Backups,
     pub(crate) movers: crate::moves::Movers,
     pub(crate) stage_log: crate::stages::StageLog,
@@ -131,6 +132,7 @@ pub(crate) enum Event {
     Inspect,
     NewRequest,
     Read,
+    Watch,
     Attempt(Box<Attempt>),
 }
 
@@ -144,6 +146,7 @@ impl Event {
             Event::Reshape | Event::Resize => Some(Stream::Moves),
             Event::NewRequest => Some(Stream::Requests),
             Event::Read => Some(Stream::Reads),
+            Event::Watch => Some(Stream::Watches),
             Event::Inspect => Some(Stream::Inspections),
             _ => None,
         }
@@ -210,6 +213,7 @@ impl World {
             oracle: Oracle::new(&scenario),
             audit: Audit::default(),
             readers: Default::default(),
+            watchers: Default::default(),
             backups: Backups::new(&scenario),
             movers: crate::moves::Movers::new(scenario.seed),
             stage_log: Default::default(),
@@ -261,6 +265,9 @@ impl World {
         }
         if !world.scenario.seed.is_multiple_of(4) {
             world.after(0, Event::Read);
+        }
+        if world.scenario.seed % 5 < 2 {
+            world.after(0, Event::Watch);
         }
         if resizes {
             world.resize_at_random();
@@ -373,6 +380,7 @@ impl World {
             Event::Inspect => self.inspect(),
             Event::NewRequest => self.new_request(),
             Event::Read => self.read_at_random(),
+            Event::Watch => self.watch_at_random(),
             Event::Attempt(attempt) => self.attempt(*attempt),
         }
     }

@@ -75,6 +75,7 @@ use crate::{
     schedule::{Scheduler, Turn},
     state::Overdrafts,
     subscription::Subscription,
+    watches::Watches,
 };
 
 pub struct Running {
@@ -251,7 +252,7 @@ impl Running {
     pub fn poll(
         &mut self,
         winding_down: bool,
-        reads: &mut Reads,
+        (reads, watches): (&mut Reads, &mut Watches),
         context: &mut Context,
     ) -> Result<(), Fault> {
         self.heed_disk(context)?;
@@ -270,7 +271,9 @@ impl Running {
             self.give_previews(context);
             self.take_proxy_loans(context);
         }
-        reads.poll(self.source_for_reads(context.now), context);
+        let mut source = self.source_for_reads(context.now);
+        watches.poll(source.as_mut(), reads, context);
+        reads.poll(source, context);
         self.ask_for_row_sets(context);
         self.ask_for_archived_slices(context);
         self.note_borrowing();

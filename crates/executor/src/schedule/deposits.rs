@@ -162,7 +162,7 @@ impl Scheduler {
         let Some(amount) = amount else { return Ok(()) };
         let epoch = self.tasks[id.0].task.epoch;
         if since < epoch {
-            self.past.forget_before(epoch);
+            self.past.note_merged(&key, epoch);
         }
         let cache = &mut self.performer.state.cache;
         // A waiting sum keeps its row in the cache. If that is overfull, waiting would only add more.

@@ -43,6 +43,7 @@ impl Scheduler {
         let is_overfull = cache.excess_bytes() > 2 * self.memory.load_bytes;
         let pin_of = |tag: &[u8]| match is_overfull && !self.gathering.needs(tag) {
             true => Pin::Nothing,
+            false if self.past.pins(tag) => Pin::Prefixes { finished: 0 },
             false => self.locks.pin_of(tag),
         };
         let moving = Vec::from_iter(self.move_tasks.next_keys());

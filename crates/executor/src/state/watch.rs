@@ -1,4 +1,4 @@
-//! Collects what is written to the slots that are [moving](crate::moves) away, or to all while old values are kept for reads.
+//! Collects what is written to the slots that are [moving](crate::moves) away, or to all for reads of the past and for watches.
 //! Otherwise a write costs two tests.
 
 use lockstep_model::{Blob, Slot, SlotSet};

@@ -65,7 +65,7 @@ pub fn parse_data(json: &[u8]) -> Option<Bytes> {
 
 /// A string, a whole number, or `{"base64": "..."}`.
 #[derive(Default)]
-struct Data(Bytes);
+pub(crate) struct Data(pub Bytes);
 
 impl<'de> Deserialize<'de> for Data {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Data, D::Error> {

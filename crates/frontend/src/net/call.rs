@@ -97,7 +97,9 @@ enum Kind {
 impl Kind {
     fn of(path: &str) -> Kind {
         match path {
-            "/lockstep.v1.Lockstep/Pipeline" => Kind::Stream { is_endless: true },
+            "/lockstep.v1.Lockstep/Pipeline" | crate::watch::GRPC_PATH => {
+                Kind::Stream { is_endless: true }
+            }
             _ if path.starts_with("/grpc.") => {
                 Kind::Stream { is_endless: path.starts_with("/grpc.reflection.") }
             }

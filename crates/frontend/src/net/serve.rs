@@ -63,6 +63,7 @@ impl Server {
         let router = router.merge(crate::services::backup::routes(frontend.clone()));
         let router = router.merge(crate::services::config::routes(frontend.clone()));
         let router = router.merge(crate::feed::routes(frontend.clone()));
+        let router = router.merge(crate::watch::routes(frontend.clone()));
         let router = router.merge(standard::routes(frontend.clone()));
         let site = Arc::new(Site { frontend: frontend.clone(), router, limits, workers });
 

@@ -26,6 +26,8 @@ use crate::{
 
 /// The core spends about as long on this many bytes of a request as on one small request.
 const BYTES_PER_WEIGHT: usize = 4096;
+/// And on adding a watch as on so many.
+const WATCH_WEIGHT: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct HashQuery {
@@ -45,6 +47,8 @@ pub struct KnownConfig {
 pub enum Command {
     /// A replica is given only reads of bounded age.
     Submit(Batch),
+    /// Only of a replica.
+    Watch(crate::watch::local::WatchCommand),
     Report(oneshot::Sender<Report>),
     /// Only of a replica.
     Hash(HashQuery, oneshot::Sender<Result<(Epoch, Hashes), NoHash>>),
@@ -74,6 +78,9 @@ impl Command {
 
     /// What the command costs the core, in small requests.
     pub(crate) fn weight(&self) -> usize {
+        if let Command::Watch(command) = self {
+            return command.requests.len().max(1) * WATCH_WEIGHT;
+        }
         let bytes = if let Command::Submit(batch) = self { batch.reservation.amount() } else { 0 };
         self.submissions().max(bytes / BYTES_PER_WEIGHT).max(1)
     }
@@ -95,7 +102,11 @@ impl Command {
             Command::Evidence(reply) => reply.is_closed(),
             Command::Vouch(_, reply) => reply.is_closed(),
             Command::MeasureSlots(reply) => reply.is_closed(),
-            Command::Submit(_) | Command::Found(_) | Command::Drain | Command::Stop => false,
+            Command::Submit(_)
+            | Command::Watch(_)
+            | Command::Found(_)
+            | Command::Drain
+            | Command::Stop => false,
         }
     }
 }

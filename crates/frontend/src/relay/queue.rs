@@ -95,7 +95,10 @@ impl Commands {
             Some(Queue { commands, requests, service, .. }) => {
                 service.note_posted(command.submissions());
                 *requests += command.submissions();
-                if !matches!(command, Command::Submit(_) | Command::Drain | Command::Stop) {
+                if !matches!(
+                    command,
+                    Command::Submit(_) | Command::Watch(_) | Command::Drain | Command::Stop
+                ) {
                     commands.retain(|earlier| !earlier.is_abandoned());
                 }
                 commands.push_back(command);

@@ -95,6 +95,7 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
     transactions::<Caller, _>()
         .route_layer(from_fn_with_state(frontend.clone(), follow_history))
         .route("/v1/changes", get(crate::feed::over_http))
+        .route("/v1/watch", get(crate::watch::over_get).post(crate::watch::over_post))
         .route("/v1/cluster", get(cluster))
         .route("/v1/status", get(status))
         .route("/v1/hash", get(hash))

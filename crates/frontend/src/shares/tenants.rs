@@ -47,6 +47,7 @@ pub struct Tenancy {
     pub crew: OnceLock<Arc<Crew>>,
     pub attempts: crate::access::attempts::Attempts,
     pub queries: tokio::sync::Mutex<Queries>,
+    pub relay: crate::watch::relay::Relay,
 }
 
 #[derive(Clone)]
@@ -167,6 +168,7 @@ impl Tenancy {
             crew: OnceLock::new(),
             attempts: Default::default(),
             queries: Default::default(),
+            relay: Default::default(),
         })
     }
 

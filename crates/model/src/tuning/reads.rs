@@ -22,6 +22,8 @@ pub struct ReadTuning {
     pub turn_nanos: usize,
     /// The reads that may wait at one node, and their size.
     pub max_waiting_bytes: usize,
+    /// With this much of a stream's updates unread, its changes give way to fresh copies. Those wait at a quarter of it.
+    pub max_unread_watch_bytes: usize,
 }
 
 impl ReadTuning {
@@ -35,6 +37,7 @@ impl ReadTuning {
             max_awaited_epochs: 3,
             turn_nanos: base.limit(100_000, 1000),
             max_waiting_bytes: base.limit(16 << 20, 16 << 10),
+            max_unread_watch_bytes: base.limit(2 << 20, 2 << 10),
         }
     }
 }

@@ -1,30 +1,41 @@
 //! Sends the replicas their slices and the watermarks.
 
-use lockstep_model::{Epoch, NodeId, PartitionId, Zone, message::Down};
+use lockstep_model::{Epoch, NodeId, PartitionId, Time, Zone, message::Down};
 
 use super::{Dispatcher, release::watermarks_interval};
 use crate::{context::Context, epochs::Chain};
 
 impl Dispatcher {
-    /// The replicas of a partition that subscribe here, and whether each is active.
-    pub fn subscribers(&self, partition: PartitionId) -> impl Iterator<Item = (NodeId, bool)> {
-        self.partitions.get(&partition).into_iter().flat_map(|fed| {
-            fed.subscribers
-                .iter()
-                .flatten()
-                .map(|it| (it.node, fed.hedge.is_active(it.node.zone())))
+    /// The replicas of a partition that subscribe here, and whether each is active or watched, and so gets its inputs at once.
+    pub fn subscribers(
+        &self,
+        partition: PartitionId,
+        now: Time,
+    ) -> impl Iterator<Item = (NodeId, bool)> {
+        self.partitions.get(&partition).into_iter().flat_map(move |fed| {
+            fed.subscribers.iter().flatten().map(move |it| {
+                (it.node, fed.hedge.is_active(it.node.zone()) || now < it.watched_until)
+            })
         })
     }
 
     /// Has a replica that subscribes here told of every epoch, for a little longer than it takes to ask for a floor again.
-    pub fn expect_reads(&mut self, replica: NodeId, context: &Context) {
+    pub fn expect_reads(&mut self, replica: NodeId, is_watched: bool, context: &Context) {
         if let NodeId::Replica(partition, zone) = replica
             && let Some(fed) = self.partitions.get_mut(&partition)
             && let Some(subscriber) = &mut fed.subscribers[zone.index()]
         {
             subscriber.has_readers_until =
                 context.now + 2 * context.tuning.reads.max_floor_interval;
+            if is_watched {
+                (subscriber.watched_until, self.watched_until) =
+                    (subscriber.has_readers_until, subscriber.has_readers_until);
+            }
         }
+    }
+
+    pub fn is_watched(&self, now: Time) -> bool {
+        now < self.watched_until
     }
 
     /// Whether a replica needs slices that are gone. It can be told so only once all epochs are assembled.

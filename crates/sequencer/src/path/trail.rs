@@ -9,7 +9,8 @@
 //! for nothing, and sends nothing on. The follower's epochs and parts travel in batches too, but no Raft log is held back.
 //!
 //! A follower becomes active as soon as it misses its leader, so that its replicas catch up during the election.
-//! One with callers of its own takes each epoch as it comes, and still feeds its replicas in batches.
+//! One with callers of its own takes each epoch as it comes, and still feeds its replicas in batches, but for those that
+//! have [watches](lockstep_model::watch).
 //!
 //! The timetable is each sequencer's own, and no load or failure elsewhere changes it.
 

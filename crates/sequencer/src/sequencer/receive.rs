@@ -53,8 +53,8 @@ impl Sequencer {
                     context.hold(to, Order::Load((partition, zone), load), urgency);
                 }
             }
-            (Message::Up(Up::WantFloor(ticket)), _) => {
-                self.dispatcher.expect_reads(from, context);
+            (Message::Up(Up::WantFloor { ticket, is_watched }), _) => {
+                self.dispatcher.expect_reads(from, is_watched, context);
                 self.reads.want_floor(from, ticket, &mut self.gateway, now)
             }
             (Message::Up(Up::Digests(report)), NodeId::Replica(partition, zone)) => {
@@ -123,7 +123,7 @@ impl Sequencer {
                 if let Message::Relay { body, .. } = &message
                     && let Relayed::Reads { .. } = **body
                 {
-                    self.dispatcher.expect_reads(to, context);
+                    self.dispatcher.expect_reads(to, false, context);
                 }
                 let hop = match to {
                     NodeId::Replica(partition, _)

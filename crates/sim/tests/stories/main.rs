@@ -49,6 +49,7 @@ mod timers;
 mod transfers;
 mod vouching;
 mod waits;
+mod watches;
 mod wide;
 mod wide_reads;
 

@@ -10,17 +10,17 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{MS, Micros, SECOND, Scenario, World};
 
-const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
-const SHOP: PartitionId = PartitionId(0);
-const WALLETS: PartitionId = PartitionId(1);
+pub const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
+pub const SHOP: PartitionId = PartitionId(0);
+pub const WALLETS: PartitionId = PartitionId(1);
 const STOLEN: Tenant = Tenant(20);
-const REPLICA: NodeId = NodeId::Replica(SHOP, Zone(1));
+pub const REPLICA: NodeId = NodeId::Replica(SHOP, Zone(1));
 
 fn within(max_age_ms: u32) -> Bound {
     Bound { max_age_ms, min_epoch: Epoch(0) }
 }
 
-fn replicas_of(partition: PartitionId) -> [NodeId; 3] {
+pub fn replicas_of(partition: PartitionId) -> [NodeId; 3] {
     Zone::ALL.map(|zone| NodeId::Replica(partition, zone))
 }
 
@@ -29,14 +29,14 @@ fn values(found: &Found) -> Vec<String> {
 }
 
 /// Five offers under one tag, and wallets on another partition.
-struct Market {
-    world: World,
-    offers: String,
-    wallets: String,
+pub struct Market {
+    pub world: World,
+    pub offers: String,
+    pub wallets: String,
 }
 
 impl Market {
-    fn open() -> Market {
+    pub fn open() -> Market {
         let mut scenario = Scenario::calm(1, Topology { lanes: 2, partitions: 2 });
         scenario.request_gap_us = 100 * SECOND;
         let mut world = World::new(scenario);
@@ -49,7 +49,7 @@ impl Market {
     }
 
     /// Changes an offer and its seller's wallet together. The wallets' partition lends its rows.
-    fn begin_sale(&mut self, offer: u32, value: &str) -> SubmissionId {
+    pub fn begin_sale(&mut self, offer: u32, value: &str) -> SubmissionId {
         let keys = [&self.offers, &self.wallets].map(|tag| format!("{tag}{offer}"));
         let mut mutations = Vec::from(keys.map(|key| Mutation::Put(key.into(), value.into())));
         mutations.push(Mutation::Put(format!("{}sold{offer}", self.offers).into(), value.into()));
@@ -59,12 +59,12 @@ impl Market {
         self.world.submit(VIA, &txn, Wait::Outcome, 20 * SECOND)
     }
 
-    fn sell(&mut self, offer: u32, value: &str) -> Epoch {
+    pub fn sell(&mut self, offer: u32, value: &str) -> Epoch {
         let sale = self.begin_sale(offer, value);
         self.epoch_of(sale)
     }
 
-    fn epoch_of(&mut self, id: SubmissionId) -> Epoch {
+    pub fn epoch_of(&mut self, id: SubmissionId) -> Epoch {
         self.world.demand("it is answered", |world| world.answer(id).is_some());
         match self.world.answer(id) {
             Some(Answer::Decided(position, Ok(_))) => position.epoch,
@@ -100,7 +100,7 @@ impl Market {
         self.timed(at, 1, bound).0.map(|found| values(&found).remove(0))
     }
 
-    fn count(&self, event: Event) -> u64 {
+    pub fn count(&self, event: Event) -> u64 {
         self.world.tally().counters.get(event)
     }
 }

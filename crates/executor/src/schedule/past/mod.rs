@@ -13,6 +13,7 @@
 //! that it had at that epoch. Deposits break this while their sums are merged or pooled, and so does a move of slots. The
 //! epochs before either are given up.
 
+mod taps;
 mod undo;
 mod writers;
 
@@ -25,17 +26,20 @@ use lockstep_model::{
     tag_of,
     txn::Access,
 };
+use taps::Taps;
+pub use taps::{TapId, Tapped};
 use undo::Undo;
 use writers::Writers;
 
 use super::Scheduler;
 use crate::state::{Load, RowWrite};
 
-/// It costs nothing until it is [switched on](Scheduler::keep_past).
+/// It costs nothing until it is [switched on](Scheduler::keep_past), or a [tap](taps) is opened.
 #[derive(Default)]
 pub struct Past {
     undo: Option<Undo>,
     writers: Writers,
+    taps: Taps,
     last_slice: Epoch,
 }
 
@@ -65,9 +69,22 @@ impl Past {
     #[inline]
     pub(super) fn note(&mut self, epoch: Epoch, writes: &[RowWrite]) {
         self.undo.iter_mut().for_each(|undo| undo.note(epoch, writes));
+        if !self.taps.is_empty() {
+            self.taps.note(epoch, writes);
+        }
     }
 
-    pub(super) fn forget_before(&mut self, epoch: Epoch) {
+    /// The key is about to get the deposits of several epochs at once, as part of the last.
+    pub(super) fn note_merged(&mut self, key: &[u8], epoch: Epoch) {
+        self.forget_before(epoch);
+        self.taps.note_merged(key, epoch);
+    }
+
+    pub(super) fn pins(&self, tag: &[u8]) -> bool {
+        self.taps.pins(tag)
+    }
+
+    fn forget_before(&mut self, epoch: Epoch) {
         self.undo.iter_mut().for_each(|undo| undo.horizon = undo.horizon.max(epoch));
     }
 }
@@ -77,24 +94,45 @@ impl Scheduler {
     #[inline]
     pub(super) fn begin_epoch_of_past(&mut self, slice: &Slice) {
         self.past.last_slice = slice.epoch;
-        let placed_by = self.config().placement.version();
-        let moves_slots =
-            slice.config.as_ref().is_some_and(|it| it.placement.version() != placed_by);
-        if moves_slots || self.hash_history.is_ahead() {
+        let placement = &self.performer.config.placement;
+        if let Some(config) = &slice.config
+            && config.placement.version() != placement.version()
+        {
             self.past.forget_before(slice.epoch);
+            self.past.taps.lose_moved(placement, &config.placement);
+        }
+        if self.hash_history.is_ahead() {
+            self.past.forget_before(slice.epoch);
+            self.past.taps.horizon = slice.epoch;
+        }
+    }
+
+    fn collect_writes_if_needed(&mut self) {
+        let is_needed = self.past.undo.is_some() || !self.past.taps.is_empty();
+        self.performer.state.cache.hashes.watch.is_for_all = is_needed;
+        if !is_needed {
+            self.past.writers = Writers::default();
+        }
+    }
+
+    /// The last epoch whose tasks have all asked for their locks.
+    fn last_queued(&self) -> Epoch {
+        match self.locals.left() {
+            0 => self.frontier.admitted.epoch,
+            _ => self.past.last_slice.back(1),
         }
     }
 
     /// Keeps the epochs of about the last `span`, and all since the last complete one, as far as memory allows.
     pub fn keep_past(&mut self, span: Option<Duration>, now: Time) {
-        self.performer.state.cache.hashes.watch.is_for_all = span.is_some();
         let Some(span) = span else {
-            (self.past.undo, self.past.writers) = Default::default();
-            return;
+            self.past.undo = None;
+            return self.collect_writes_if_needed();
         };
         let (admitted, max_bytes) = (self.frontier.admitted.epoch, self.memory.undo_bytes);
         let undo = self.past.undo.get_or_insert_with(|| Undo::new(admitted, max_bytes, now));
         undo.trim(self.hash_history.complete(), span, now);
+        self.collect_writes_if_needed();
     }
 
     /// Reads keys of this partition at the newest of these epochs that it can, and gives that epoch. The past must be kept.
@@ -106,10 +144,7 @@ impl Scheduler {
         view: &mut View,
     ) -> Result<Epoch, Miss> {
         let horizon = self.past.undo.as_ref().expect("the past is kept").horizon;
-        let queued = match self.locals.left() {
-            0 => self.frontier.admitted.epoch,
-            _ => self.past.last_slice.back(1),
-        };
+        let queued = self.last_queued();
         let (first, mut epoch) = (horizon.max(*epochs.start()), queued.min(*epochs.end()));
         if *epochs.end() < horizon {
             return Err(Miss::Forgotten);

@@ -1,0 +1,259 @@
+//! Watches, over gRPC and as server-sent events.
+//!
+//! A replica hands a call's requests to its core, which writes the updates (`local.rs`). A sequencer has no rows, so it
+//! relays the watches to the replicas as a client does, with its caller's token (`relay.rs`). Its core takes no part.
+//!
+//! A call reads requests only while its caller reads updates. Before each message it checks that the token is in force.
+
+pub mod json;
+pub mod local;
+pub mod relay;
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Router,
+    body::Body,
+    extract::{Request, State},
+    http::{
+        StatusCode,
+        header::{CACHE_CONTROL, CONTENT_TYPE},
+    },
+    response::{IntoResponse, Response},
+    routing::post,
+};
+use bytes::{BufMut, Bytes};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use lockstep_api::{self as api, WatchRequest, watch_request::Action};
+use lockstep_model::{Blob, watch::Request as Change};
+use prost::Message;
+use tokio::time::{Interval, MissedTickBehavior, interval};
+use tonic::Status;
+
+use crate::{
+    Client, Frontend,
+    access::{guard::Denial, revocation},
+    codec::wire,
+    net::framing::{self, Messages},
+    services::http::Params,
+    shares::budget::{self, Purpose},
+};
+
+pub const GRPC_PATH: &str = "/lockstep.v1.Watches/Watch";
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A sequencer that is out of touch for so many heartbeats sends its callers elsewhere.
+const MAX_HEARTBEATS_OUT_OF_TOUCH: u32 = 8;
+/// Requests handed over at once, after which other calls get their turn.
+const BATCH_REQUESTS: usize = 256;
+
+pub fn routes(frontend: Arc<Frontend>) -> Router {
+    Router::new().route(GRPC_PATH, post(over_grpc)).with_state(frontend)
+}
+
+enum Source {
+    Local(local::Stream),
+    Relayed(lockstep_client::Watches),
+}
+
+struct Call {
+    frontend: Arc<Frontend>,
+    client: Client,
+    source: Source,
+    /// Until the caller has finished sending, and the rest of the message in hand.
+    input: Option<BoxStream<'static, Result<Bytes, Status>>>,
+    undecoded: Bytes,
+    heartbeats: Interval,
+    heartbeats_out_of_touch: u32,
+}
+
+impl Call {
+    /// Turns encoded `WatchRequests` into encoded `WatchUpdates`, until the first error.
+    fn run(
+        frontend: Arc<Frontend>,
+        client: Client,
+        headers: &axum::http::HeaderMap,
+        input: BoxStream<'static, Result<Bytes, Status>>,
+    ) -> impl Stream<Item = Result<Bytes, Status>> + Send + use<> {
+        let source = match frontend.is_sequencer() {
+            true => Source::Relayed(relay::watches(&frontend, &client, headers)),
+            false => Source::Local(local::Stream::open(&frontend, &client)),
+        };
+        let mut heartbeats = interval(HEARTBEAT_INTERVAL);
+        heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (input, undecoded) = (Some(input), Bytes::new());
+        let call = Call {
+            frontend,
+            client,
+            source,
+            input,
+            undecoded,
+            heartbeats,
+            heartbeats_out_of_touch: 0,
+        };
+        stream::try_unfold(call, |mut call| async move {
+            let updates = call.next().await?;
+            revocation::check_again(&call.client.grant)?;
+            if revocation::is_out_of_touch(&call.frontend) {
+                return Err(Denial::waiting(revocation::OUT_OF_TOUCH).into());
+            }
+            Ok(Some((updates, call)))
+        })
+    }
+
+    async fn next(&mut self) -> Result<Bytes, Status> {
+        loop {
+            let is_relayed = matches!(self.source, Source::Relayed(_));
+            let input = self.input.as_mut().filter(|_| self.undecoded.is_empty());
+            tokio::select! {
+                updates = self.source.next(&self.client) => return updates,
+                _ = self.heartbeats.tick(), if is_relayed => return self.heartbeat(),
+                Some(message) = async { Some(input?.next().await) } => match message {
+                    Some(message) => self.undecoded = message?,
+                    None => self.input = None,
+                },
+                () = self.source.room(), if !self.undecoded.is_empty() => {
+                    self.source.take(next_batch(&mut self.undecoded)?);
+                }
+            }
+        }
+    }
+
+    fn heartbeat(&mut self) -> Result<Bytes, Status> {
+        let is_in_touch = self.frontend.time().serving;
+        self.heartbeats_out_of_touch =
+            if is_in_touch { 0 } else { self.heartbeats_out_of_touch + 1 };
+        if self.heartbeats_out_of_touch > MAX_HEARTBEATS_OUT_OF_TOUCH {
+            return Err(Denial::waiting("it is out of touch with the epoch log").into());
+        }
+        Ok(Bytes::new())
+    }
+}
+
+fn next_batch(undecoded: &mut Bytes) -> Result<Vec<Change>, Status> {
+    let mut batch = Vec::new();
+    while batch.len() < BATCH_REQUESTS
+        && let Some(encoded) = wire::next_request(undecoded)?
+    {
+        batch.push(match wire::message(encoded)? {
+            WatchRequest { id, action: Some(Action::Prefix(it)) } => {
+                Change::Add(id, Blob::from(&*it))
+            }
+            WatchRequest { id, action: Some(Action::Cancel(true)) } => Change::Cancel(id),
+            _ => return Err(Status::invalid_argument("give a `prefix`, or `cancel` as true")),
+        });
+    }
+    Ok(batch)
+}
+
+impl Source {
+    async fn next(&self, client: &Client) -> Result<Bytes, Status> {
+        match self {
+            Source::Local(stream) => stream.next().await,
+            Source::Relayed(watches) => {
+                let updates = watches.next_encoded().await;
+                // It takes the place of what the hub had reserved.
+                let reservation = client.account.charge(updates.len());
+                Ok(budget::attach(updates, reservation))
+            }
+        }
+    }
+
+    async fn room(&self) {
+        match self {
+            Source::Local(stream) => stream.room().await,
+            Source::Relayed(_) => tokio::task::yield_now().await,
+        }
+    }
+
+    fn take(&self, batch: Vec<Change>) {
+        match self {
+            Source::Local(stream) => stream.take(batch),
+            Source::Relayed(watches) => batch.into_iter().for_each(|change| match change {
+                Change::Add(id, prefix) => watches.add(id, &*prefix),
+                Change::Cancel(id) => watches.cancel(id),
+                _ => unreachable!("a caller only adds and cancels"),
+            }),
+        }
+    }
+}
+
+async fn over_grpc(
+    State(frontend): State<Arc<Frontend>>,
+    Extension(client): Extension<Client>,
+    request: Request,
+) -> Response {
+    let ((head, body), memory) = (request.into_parts(), client.account.clone());
+    let input =
+        Messages::of_pipeline(body.into_data_stream(), memory.clone()).map_err(Status::from);
+    let frames = Call::run(frontend, client, &head.headers, input.boxed()).map_ok(move |updates| {
+        let mut frame = Vec::with_capacity(framing::HEADER_BYTES + updates.len());
+        frame.put_u8(0);
+        frame.put_u32(updates.len() as u32);
+        frame.extend_from_slice(&updates);
+        let reservation = memory.charge(frame.len());
+        budget::attach(frame, reservation)
+    });
+    framing::respond(frames.boxed())
+}
+
+/// `GET /v1/watch`.
+pub async fn over_get(
+    State(frontend): State<Arc<Frontend>>,
+    Extension(client): Extension<Client>,
+    headers: axum::http::HeaderMap,
+    Params(params): Params<Vec<(String, String)>>,
+) -> Result<Response, Denial> {
+    send_events(frontend, client, &headers, json::prefixes_in_query(params))
+}
+
+/// `POST /v1/watch`.
+pub async fn over_post(
+    State(frontend): State<Arc<Frontend>>,
+    Extension(client): Extension<Client>,
+    headers: axum::http::HeaderMap,
+    Params(params): Params<Vec<(String, String)>>,
+    body: Bytes,
+) -> Result<Response, Denial> {
+    let prefixes = match params.is_empty() {
+        true => json::prefixes_in_body(&body),
+        false => Err("a POST takes no parameter: give all the prefixes in its body".into()),
+    };
+    send_events(frontend, client, &headers, prefixes)
+}
+
+fn send_events(
+    frontend: Arc<Frontend>,
+    client: Client,
+    headers: &axum::http::HeaderMap,
+    prefixes: Result<Vec<Bytes>, String>,
+) -> Result<Response, Denial> {
+    let prefixes = prefixes.map_err(|why| Denial::invalid(StatusCode::BAD_REQUEST, why))?;
+    let add = |(prefix, id): (&Bytes, _)| WatchRequest {
+        id,
+        action: Some(Action::Prefix(prefix.clone())),
+    };
+    let requests = api::WatchRequests { requests: prefixes.iter().zip(0..).map(add).collect() };
+    let (requests, memory) = (Bytes::from(requests.encode_to_vec()), client.account.clone());
+    let held_bytes = 2 * requests.len() + prefixes.len() * size_of::<Bytes>();
+    let held = memory.reserve(Purpose::of(held_bytes), held_bytes).ok_or_else(Denial::no_room)?;
+
+    let updates = Call::run(frontend, client, headers, stream::iter([Ok(requests)]).boxed());
+    let start = (updates.boxed(), json::Events::of(prefixes), memory, held);
+    let events = stream::unfold(start, |(mut updates, mut events, memory, held)| async move {
+        let encoded = if events.are_over() { return None } else { updates.next().await? };
+        let text = encoded.and_then(|encoded| {
+            let most = json::GROWTH * encoded.len();
+            let mut room = memory.reserve(Purpose::of(most), most).ok_or_else(Denial::no_room)?;
+            let text = events.tell(wire::message::<api::WatchUpdates>(encoded)?.updates);
+            room.resize(text.len());
+            Ok(budget::attach(text, room))
+        });
+        let text = text.unwrap_or_else(|status| events.fail(&status).into());
+        Some((Ok::<_, Infallible>(text), (updates, events, memory, held)))
+    });
+    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
+    Ok((headers, Body::from_stream(events)).into_response())
+}

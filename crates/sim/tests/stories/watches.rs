@@ -1,0 +1,159 @@
+//! Watches at the replicas. The world checks the rows after every update, so these stories say which updates come, and when.
+
+use lockstep_model::{
+    Epoch, Event, NodeId, Slot, Tenant, Zone,
+    txn::{Draft, Mutation, Op},
+    watch::StreamId,
+};
+use lockstep_sequencer::Wait;
+use lockstep_sim::{MS, SECOND};
+
+use crate::reads::{Market, REPLICA, SHOP, VIA, WALLETS, replicas_of};
+
+const GAME: Tenant = Tenant(20);
+const GREEDY: Tenant = Tenant(21);
+
+type Watch = (StreamId, u64);
+
+impl Market {
+    /// Returns once the watch has its rows, or has ended.
+    fn watch(&mut self, replica: NodeId, prefix: &str) -> Watch {
+        let call = self.world.open_watch_call(GAME, replica);
+        let watch = (call, self.world.add_watch(call, prefix));
+        while self.updates(watch).is_empty() && self.end_of(watch).is_none() {
+            assert!(!self.world.watch_call(call).is_closed, "{replica} has closed the call");
+            self.world.run_for(MS);
+        }
+        watch
+    }
+
+    fn updates(&self, (call, id): Watch) -> &[(Epoch, bool)] {
+        &self.world.watch_call(call).watches[&id].updates
+    }
+
+    fn end_of(&self, (call, id): Watch) -> Option<&str> {
+        self.world.watch_call(call).watches[&id].ended.as_deref()
+    }
+
+    fn write(&mut self, mutation: Mutation) -> Epoch {
+        let op = Op::Update { checks: Vec::new(), mutations: vec![mutation] };
+        let txn = self.world.seal(Draft { id: None, accesses: Vec::new(), op });
+        let id = self.world.submit(VIA, &txn, Wait::Outcome, SECOND);
+        self.epoch_of(id)
+    }
+}
+
+#[test]
+fn every_replica_gives_each_epochs_changes_promptly_and_nothing_is_asked_once_nobody_watches() {
+    let mut market = Market::open();
+    let (offers, wallets) = (market.offers.clone(), market.wallets.clone());
+    let mut watches = Vec::from(replicas_of(SHOP).map(|it| market.watch(it, &offers)));
+    watches.extend(replicas_of(WALLETS).map(|it| market.watch(it, &wallets)));
+    let other = market.watch(REPLICA, &format!("{offers}4"));
+    let mut expected = Vec::new();
+    for round in 0..30 {
+        expected.push((market.sell(round % 3, &round.to_string()), false));
+        market.world.run_for(20 * MS);
+        watches.iter().for_each(|&it| assert_eq!(market.updates(it)[1..], expected));
+    }
+    assert_eq!((market.updates(other).len(), market.count(Event::WatchUpdated)), (1, 6 * 30));
+
+    watches.iter().chain([&other]).for_each(|it| market.world.close_watch_call(it.0));
+    market.world.run_for(SECOND);
+    let barriers = market.count(Event::BarrierProposed);
+    market.world.run_for(5 * SECOND);
+    assert_eq!(market.count(Event::BarrierProposed), barriers);
+}
+
+#[test]
+fn a_stuck_sale_holds_up_only_the_watches_of_its_rows() {
+    let mut market = Market::open();
+    let offers = market.offers.clone();
+    let [all, first] = ["", "0"].map(|end| market.watch(REPLICA, &format!("{offers}{end}")));
+    replicas_of(WALLETS).into_iter().for_each(|it| market.world.pause(it, 5 * SECOND));
+    let stuck = market.begin_sale(3, "sold");
+    market.world.run_for(100 * MS);
+    let later = market.write(Mutation::Put(format!("{offers}0").into(), "dear".into()));
+    market.world.run_for(3 * SECOND);
+    assert_eq!(market.updates(first)[1..], [(later, false)]);
+    assert_eq!(market.updates(all).len(), 1);
+
+    let sold = market.epoch_of(stuck);
+    market.world.demand_watches();
+    assert_eq!(market.updates(all)[1..], [(sold, false), (later, false)]);
+}
+
+#[test]
+fn a_replica_that_is_cut_off_closes_its_calls() {
+    let mut market = Market::open();
+    let offers = market.offers.clone();
+    let (call, _) = market.watch(REPLICA, &offers);
+    market.world.run_for(5 * SECOND);
+    assert!(market.world.now() - market.world.watch_call(call).heard_at <= 260 * MS);
+    market.world.isolate(REPLICA, 5 * SECOND);
+    market.world.run_for(1100 * MS);
+    assert!(market.world.watch_call(call).is_closed);
+
+    market.sell(0, "sold");
+    market.world.run_for(2 * SECOND);
+    let call = market.world.open_watch_call(GAME, REPLICA);
+    let watch = (call, market.world.add_watch(call, &offers[..]));
+    market.world.run_for(1300 * MS);
+    assert!(market.world.watch_call(call).is_closed && market.updates(watch).is_empty());
+}
+
+#[test]
+fn a_slow_reader_gets_one_fresh_copy_in_place_of_its_changes() {
+    let mut market = Market::open();
+    let key = format!("{}large", market.offers);
+    let [slow, quick] = [(); 2].map(|()| market.watch(REPLICA, &key));
+    market.world.stall_watch_call(slow.0);
+    for round in 0..40 {
+        market.write(Mutation::Put(key.clone().into(), vec![round; 200_000].into()));
+    }
+    market.world.demand_watches();
+    let copies = |watch| market.updates(watch).iter().filter(|it| it.1).count();
+    assert_eq!((market.updates(quick).len(), copies(quick)), (41, 1));
+    assert!(market.updates(slow).len() < 15 && copies(slow) == 2);
+}
+
+#[test]
+fn a_watch_ends_when_its_slot_moves_and_the_others_go_on() {
+    let mut market = Market::open();
+    let (offers, visits) = (market.offers.clone(), market.world.tag_on(SHOP, "visits"));
+    let [moving, staying] = [&offers, &visits].map(|it| market.watch(REPLICA, it));
+    let slots = [Slot::of_key(offers.as_bytes())].into_iter().collect();
+    market.world.move_slots(VIA, slots, WALLETS);
+    for round in 0..500 {
+        market.begin_sale(0, &round.to_string());
+        market.world.run_for(2 * MS);
+    }
+    market.world.demand_end_of_moves();
+    market.write(Mutation::Deposit(visits.into(), 1));
+    let heir = market.watch(NodeId::Replica(WALLETS, Zone(1)), &offers);
+    market.sell(1, "sold");
+    market.world.demand_watches();
+    assert_eq!(market.end_of(moving), Some("wrong_partition"));
+    assert!(market.updates(staying).iter().map(|it| it.1).eq([true, false]));
+    assert!(market.updates(heir).len() >= 2);
+}
+
+#[test]
+fn one_tokens_watches_of_a_busy_key_fall_behind_alone() {
+    let mut market = Market::open();
+    let key = format!("{}{}", market.offers, "x".repeat(100));
+    let modest = market.watch(REPLICA, &key);
+    for _ in 0..20 {
+        let call = market.world.open_watch_call(GREEDY, REPLICA);
+        (market.offers.len()..key.len())
+            .for_each(|end| _ = market.world.add_watch(call, &key[..end]));
+    }
+    market.world.run_for(SECOND);
+    for round in 0..20 {
+        market.write(Mutation::Put(key.clone().into(), vec![round; 15_000].into()));
+    }
+    market.world.run_for(20 * MS);
+    assert!(market.count(Event::WatchFellBehind) > 0);
+    assert_eq!(market.updates(modest).iter().filter(|it| !it.1).count(), 20);
+    market.world.demand_watches();
+}
