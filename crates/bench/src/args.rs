@@ -93,6 +93,9 @@ pub struct Args {
     /// Lets the reads of `--reads` be this old. They then read a wallet's key at one replica, and call no procedure.
     #[arg(long, value_name = "MS", help_heading = REALISM)]
     pub read_age_ms: Option<u32>,
+    /// Watches this many of the players, checks what arrives, and reports its lag.
+    #[arg(long, value_name = "N", default_value_t = 0, help_heading = REALISM)]
+    pub watchers: u32,
     /// Reads a second of the 100 wallets of `--drop-bots`.
     #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
     pub bot_reads: f64,

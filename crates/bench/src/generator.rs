@@ -45,6 +45,7 @@ pub struct Stage<'a> {
     pub population: &'a Population,
     pub ledger: &'a Ledger,
     pub tally: &'a Mutex<Tally>,
+    pub commits: &'a crate::watchers::Commits,
     pub threads: u32,
     /// When the warm-up begins.
     pub start: Instant,
@@ -79,6 +80,8 @@ struct Generator<'a> {
     drawer: Drawer<'a>,
     flights: Slab<Flight>,
     next_serial: u64,
+    /// The newest among its answers.
+    epoch: u64,
     outbox: Vec<(Request, Ticket)>,
     /// Flights to send again, and when.
     doubts: VecDeque<(Instant, usize)>,
@@ -112,6 +115,7 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         drawer: Drawer::new(args, population, ledger, rng),
         flights: Slab::new(),
         next_serial: thread.into(),
+        epoch: 0,
         outbox: Vec::new(),
         doubts: VecDeque::new(),
         resolving: 0,
@@ -306,6 +310,10 @@ impl Generator<'_> {
             && let Some(wallet) = committed.rows.pop()
         {
             committed.result = wallet.value;
+        }
+        if let Some(position) = answer.position().filter(|it| it.epoch.0 > self.epoch) {
+            self.epoch = position.epoch.0;
+            self.stage.commits.note(self.epoch, at);
         }
         match ticket.class {
             Some(class) => self.time(class, ticket, &answer, at),

@@ -19,6 +19,7 @@ mod sampling;
 mod shares;
 mod tally;
 mod traffic;
+mod watchers;
 
 use std::{
     io::Write,
@@ -45,6 +46,7 @@ use serde::{Deserialize, Serialize};
 pub use shares::Share;
 use tally::Tally;
 use traffic::Class;
+use watchers::{Commits, WatchTally, Watchers};
 
 /// A player is created by one transaction.
 const MAX_INVENTORY_BYTES: usize = 4 << 20;
@@ -68,6 +70,7 @@ pub async fn measure(client: &Client, args: Args) -> Result<Report> {
         args.inventory().bytes() <= MAX_INVENTORY_BYTES,
         "a player's items may take {MAX_INVENTORY_BYTES} bytes together; lower --items or --item-bytes"
     );
+    ensure!(args.watchers <= args.players, "each watcher needs a player; raise --players");
     let members = crowd::members(&args)?;
     let fresh_name = || std::iter::repeat_with(fastrand::alphanumeric).take(8).collect();
     let placement = client.placement();
@@ -86,6 +89,7 @@ pub async fn measure(client: &Client, args: Args) -> Result<Report> {
         crowd: Population::new(placement, args.players..args.players + members, share, 0.0),
         ledger: Ledger::new(names, args.players, share, args.listings).with_crowd(members),
         tally: Mutex::default(),
+        commits: Commits::default(),
         threads: args.threads.unwrap_or(threads.clamp(1, 256)),
         args,
     });
@@ -94,8 +98,9 @@ pub async fn measure(client: &Client, args: Args) -> Result<Report> {
     let Run { crowd, ledger, args, .. } = &*run;
     let before = census::take(&run, Pass::Opening).await?;
     let mut books = run.furnish().await?;
+    let watchers = Watchers::open(&run).await?;
     share.meet(run.cluster(), &format!("{}:start", ledger.names.run), &()).await?;
-    let mut results = run.trade(&mut books).await?;
+    let mut results = run.trade(&mut books, watchers).await?;
 
     let closing = async {
         let after = census::take(&run, Pass::Closing).await?;
@@ -123,6 +128,7 @@ struct Run {
     crowd: Population,
     ledger: Ledger,
     tally: Mutex<Tally>,
+    commits: Commits,
     threads: u32,
 }
 
@@ -130,6 +136,7 @@ struct Run {
 #[derive(Default, Serialize, Deserialize)]
 struct Results {
     tally: Tally,
+    watched: WatchTally,
     evidence: Evidence,
     /// Only share 0 measures these two.
     server_cpu: Option<cpu::ServerCpu>,
@@ -189,20 +196,34 @@ impl Run {
     }
 
     /// Warms up, measures, and waits until every request's fate is known.
-    async fn trade(self: &Arc<Run>, books: &mut Books) -> Result<Results> {
+    async fn trade(
+        self: &Arc<Run>,
+        books: &mut Books,
+        mut watchers: Option<Watchers>,
+    ) -> Result<Results> {
         let start = Instant::now() + LEAD_TIME;
         let spawn = |thread| {
             let run = self.clone();
             tokio::task::spawn_blocking(move || {
-                let Run { args, client, population, ledger, tally, threads, .. } = &*run;
-                let stage =
-                    Stage { args, client, population, ledger, tally, threads: *threads, start };
+                let Run { args, client, population, ledger, tally, commits, threads, .. } = &*run;
+                let stage = Stage {
+                    args,
+                    client,
+                    population,
+                    ledger,
+                    tally,
+                    commits,
+                    threads: *threads,
+                    start,
+                };
                 generator::run(&stage, thread)
             })
         };
         let generators: Vec<_> = (0..self.threads).map(spawn).collect();
 
         let measured = start + Duration::from_secs(self.args.warmup.into());
+        let window = measured..measured + Duration::from_secs(self.args.seconds.into());
+        watchers.iter_mut().for_each(|it| it.measure(window.clone()));
         let mut breakdown = Breakdown::default();
         let server_cpu = async {
             let mine = self.args.my_share().index == 0;
@@ -217,7 +238,13 @@ impl Run {
         for generator in generators {
             books.merge(generator.await??);
         }
+        let (watched, problems) = match watchers {
+            Some(watchers) => watchers.check().await?,
+            None => Default::default(),
+        };
+        books.problems.merge(problems);
         Ok(Results {
+            watched,
             tally: std::mem::take(&mut *lock(&self.tally)),
             evidence: Evidence::default(),
             server_cpu,
@@ -253,6 +280,7 @@ impl Run {
         match self.args.my_share().meet(self.cluster(), &topic, &*results).await {
             Ok(others) => others.into_iter().for_each(|other: Results| {
                 results.tally.merge(other.tally);
+                results.watched.merge(other.watched);
                 results.evidence.merge(other.evidence);
                 if other.server_cpu.is_some() {
                     (results.server_cpu, results.breakdown) = (other.server_cpu, other.breakdown);
@@ -296,7 +324,8 @@ impl Run {
     }
 
     async fn conclude(&self, results: Results) -> Report {
-        let Results { tally, evidence, server_cpu, breakdown, generator_cpu_s, threads } = results;
+        let Results { tally, watched, evidence, server_cpu, breakdown, generator_cpu_s, threads } =
+            results;
         let (check, topology) = (self.check(evidence).await, self.population.placement.topology());
         let generator =
             GeneratorReport::new(threads, generator_cpu_s, &tally.pace, self.args.seconds);
@@ -312,6 +341,7 @@ impl Run {
             server_cpu,
             breakdown: breakdown.report(self.args.seconds, commits),
             generator,
+            watches: watched.report(),
             check,
             partitions: topology.partitions,
             lanes: topology.lanes,

@@ -22,6 +22,8 @@ pub struct Report {
     #[serde(flatten)]
     pub(crate) breakdown: crate::breakdown::BreakdownReport,
     pub(crate) generator: GeneratorReport,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) watches: Option<crate::watchers::WatchReport>,
     pub(crate) check: CheckReport,
     pub(crate) partitions: u16,
     pub(crate) lanes: u16,
@@ -254,6 +256,7 @@ impl fmt::Display for Report {
             }
         }
 
+        self.watches.iter().try_for_each(|it| write!(f, "{it}"))?;
         let Report {
             server_cpu_s, server_cpu_s_per_million: per_million, generator, check, ..
         } = self;
