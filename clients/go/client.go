@@ -20,7 +20,8 @@ import (
 
 // A Client talks to every sequencer of one cluster. Many goroutines may use it at once.
 type Client struct {
-	routes *routes
+	routes  *routes
+	watches *watchHub
 }
 
 // Connect finds the cluster from HOST:PORT of any of its nodes, or several joined by commas.
@@ -45,7 +46,7 @@ func Connect(ctx context.Context, endpoints string, config Config) (*Client, err
 	routes.replicas.zone = zone
 	go routes.seek(strings.Split(endpoints, ","))
 	routes.time.hear(cluster.LogTimeMs, asked)
-	return &Client{routes}, nil
+	return &Client{routes, newWatchHub(routes)}, nil
 }
 
 // Close closes the connections. Requests that are still in flight end as unknown.

@@ -196,16 +196,21 @@ func (r *route) isUsable() bool {
 }
 
 // cost ranks a route. Whatever ailed the last one tried may ail its lane, or its zone.
-func (r *route) cost(home int, last *route) (cost int64) {
+func (r *route) cost(home int, last *route) int64 {
 	elsewhere := last == nil && int(r.node.GetLane()) != home
 	sameLane := last != nil && r.node.GetLane() == last.node.GetLane()
 	sameZone := last != nil && r.node.Zone == last.node.Zone
-	for _, flaw := range [...]bool{r.quiet, r.behind, sameLane, sameZone, !r.leader, elsewhere} {
+	return rank(r.quiet, r.behind, sameLane, sameZone, !r.leader, elsewhere)<<32 + int64(r.owed)
+}
+
+// rank weighs each flaw above all that follow it.
+func rank(flaws ...bool) (cost int64) {
+	for _, flaw := range flaws {
 		if cost <<= 1; flaw {
 			cost++
 		}
 	}
-	return cost<<32 + int64(r.owed)
+	return cost
 }
 
 // settle ends a copy that pick counted. The answer is nil if none came.

@@ -25,6 +25,7 @@ import { build, count, encode, known, Read, refuseMore, text, Update } from "./o
 import type { Data, Operation, ReadKeys } from "./operation.js";
 import { chooseZone } from "./replicas.js";
 import { Routes } from "./routes.js";
+import { Watches, type WatchOptions, type WatchUpdate } from "./watch.js";
 
 const TIMEOUT_MS = 10_000;
 const DELETED_AT_ONCE = 1000;
@@ -71,10 +72,12 @@ export async function connect(
 export class Client {
   readonly #routes: Routes;
   readonly #courier: Courier;
+  readonly #watches: Watches;
 
   constructor(routes: Routes) {
     this.#routes = routes;
     this.#courier = new Courier(routes);
+    this.#watches = new Watches(routes);
   }
 
   /** Closes the connections. Requests that are still in flight end as unknown. */
@@ -170,6 +173,21 @@ export class Client {
     const { found } = await this.#send(request, options);
     if (!found) return undefined;
     return found.status === pb.Status.COMMITTED ? committed(found) : failure(found, request.id);
+  }
+
+  /**
+   * The rows under a prefix with a whole {tag}, and then their changes, as updates.
+   *
+   * It waits out failures, after which it gives all the rows again. So it does if it is not read
+   * for long. It throws `Refused` if it cannot go on. Leave the loop, or abort the signal, to end it.
+   */
+  watch(
+    prefix: Data,
+    options: WatchOptions = {},
+    ...more: never[]
+  ): AsyncGenerator<WatchUpdate, void> {
+    refuseMore(more);
+    return this.#watches.follow(encode(prefix), known(options, ["signal"]).signal);
   }
 
   /**

@@ -1,5 +1,5 @@
 /**
- * gRPC calls to one address, on Node's own HTTP/2. Each call sends one message.
+ * gRPC calls to one address, on Node's own HTTP/2.
  *
  * grpc-js never gives up a TLS handshake, so with it a paused node kept the process alive for ever,
  * even after `close`. Here no socket keeps the process alive: only the timers of waiting calls do.
@@ -28,6 +28,7 @@ export const Code = {
   RESOURCE_EXHAUSTED: 8,
   FAILED_PRECONDITION: 9,
   OUT_OF_RANGE: 11,
+  UNIMPLEMENTED: 12,
   UNAVAILABLE: 14,
   UNAUTHENTICATED: 16,
 } as const;
@@ -41,6 +42,9 @@ export interface Ending {
 
 /** Ends a call at once. */
 export type Cancel = () => void;
+
+/** A call's one message, or a function that is given the way to send any number. */
+export type Outgoing = Uint8Array | ((write: (message: Uint8Array) => void) => void);
 
 interface Link {
   session: http2.ClientHttp2Session;
@@ -86,7 +90,7 @@ export class Connection {
   /** Calls `received` for each message, and then `ended` once. */
   call(
     headers: http2.OutgoingHttpHeaders,
-    request: Uint8Array,
+    request: Outgoing,
     received: (message: Buffer) => void,
     ended: (ending: Ending) => void,
   ): Cancel {
@@ -129,7 +133,8 @@ export class Connection {
           fail(error);
         }
       });
-      stream.end(framed(request));
+      if (typeof request === "function") request((message) => void stream?.write(framed(message)));
+      else stream.end(framed(request));
     } catch (error) {
       queueMicrotask(() => fail(error));
     }

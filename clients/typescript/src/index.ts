@@ -14,3 +14,4 @@ export type { FeedOptions, FeedPage, FeedTransaction, FeedWrite } from "./feed.j
 export type { ConnectOptions } from "./node.js";
 export { Call, Read, Update } from "./operation.js";
 export type { CallKeys, Data, Operation, Range, ReadKeys } from "./operation.js";
+export type { WatchOptions, WatchUpdate } from "./watch.js";

@@ -7,7 +7,7 @@ import { readFile } from "node:fs/promises";
 import { resolve } from "node:path";
 import { createSecureContext, type SecureContext } from "node:tls";
 import { failure, refused, unknown } from "./answer.js";
-import { type Cancel, Code, Connection, type Ending } from "./connection.js";
+import { type Cancel, Code, Connection, type Ending, type Outgoing } from "./connection.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { known } from "./operation.js";
 
@@ -117,10 +117,10 @@ export class Node extends Connection {
     });
   }
 
-  /** Sends an encoded message. After any replies, `ended` is called once. */
+  /** Sends encoded messages. After any replies, `ended` is called once. */
   send<Output extends DescMessage>(
     method: DescMethod & { output: Output },
-    request: Uint8Array,
+    request: Outgoing,
     more: Headers,
     replied: (reply: MessageShape<Output>) => void,
     ended: (ending: Ending) => void,

@@ -51,7 +51,7 @@ export class Replicas {
   constructor(
     private readonly access: Access,
     private readonly xxh3: IHasher,
-    private readonly zone: number,
+    readonly zone: number,
     private readonly listener: Listener,
   ) {}
 

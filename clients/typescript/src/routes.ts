@@ -128,6 +128,14 @@ export class Routes {
     return out.length > 0 && best && isUnfit(best) ? undefined : best;
   }
 
+  /** A follower in the client's zone, if one is fit. */
+  pickForWatches(failed: Route | undefined): Route | undefined {
+    const { zone } = this.replicas;
+    const costOf = (it: Route) =>
+      rank([it.behind, it === failed, it.info.zone !== zone, it.leader]);
+    return this.#all.filter(isUsable).sort((a, b) => costOf(a) - costOf(b))[0];
+  }
+
   send(route: Route, copy: Uint8Array, answered: (answer: pb.Answer) => void): Cancel {
     if (route.outbox.owed === 0) route.silentSinceMs = performance.now();
     return route.outbox.send(copy, answered);
@@ -307,7 +315,12 @@ function cost(route: Route, home: number | undefined, last: Route | undefined): 
   const sameZone = route.info.zone === last?.info.zone;
   const elsewhere = !last && route.lane !== home;
   const flaws = [route.quiet, route.behind, sameLane, sameZone, !route.leader, elsewhere];
-  return flaws.reduce((rank, flaw) => 2 * rank + Number(flaw), 0) * 2 ** 20 + route.outbox.owed;
+  return rank(flaws) * 2 ** 20 + route.outbox.owed;
+}
+
+/** Each flaw weighs more than all that follow it. */
+function rank(flaws: boolean[]): number {
+  return flaws.reduce((sum, flaw) => 2 * sum + Number(flaw), 0);
 }
 
 /** The greater, unless it is of another branch, which may lack what has been seen since `checked`. */

@@ -20,6 +20,7 @@ from ._blocking import BlockingClient, connect_blocking
 from ._client import Client, connect
 from ._feed import FeedPage, FeedTransaction, FeedWrite
 from ._operation import Call, Data, Operation, Range, Read, Update, new_id
+from ._watch import Watch, WatchUpdate
 from .v1.lockstep_pb2 import Cluster, Hash, NodeStatus
 from .v1.tokens_pb2 import Token
 
@@ -48,6 +49,8 @@ __all__ = [
     "Token",
     "Unknown",
     "Update",
+    "Watch",
+    "WatchUpdate",
     "connect",
     "connect_blocking",
     "new_id",

@@ -12,12 +12,11 @@ from functools import update_wrapper
 from pathlib import Path
 from queue import SimpleQueue
 from threading import Lock, Thread, current_thread
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, ParamSpec, Protocol, Self, TypeVar
 
 from . import _fork
 from ._answer import refusal
 from ._client import Client, connect
-from ._feed import FeedPage, Pages
 from ._operation import Data
 
 Arguments = ParamSpec("Arguments")
@@ -105,18 +104,23 @@ def waited_for(
     return call
 
 
+class Peekable(Protocol[Result]):
+    async def peek(self) -> Result: ...
+    def take(self, peeked: Result, /) -> Result: ...
+
+
 def iterated(
-    method: Callable[Concatenate[Client, Arguments], Pages],
-) -> Callable[Concatenate["BlockingClient", Arguments], Iterator[FeedPage]]:
+    method: Callable[Concatenate[Client, Arguments], Peekable[Result]],
+) -> Callable[Concatenate["BlockingClient", Arguments], Iterator[Result]]:
     def call(
         self: "BlockingClient", /, *args: Arguments.args, **named: Arguments.kwargs
-    ) -> Iterator[FeedPage]:
-        def step() -> FeedPage:
-            # The feed moves on in the caller's thread, so a wait that a signal ends loses no page.
+    ) -> Iterator[Result]:
+        def step() -> Result:
+            # It moves on in the caller's thread, so a wait that a signal ends loses nothing.
             with turn:
-                return pages.take(self._worker.run(pages.peek))
+                return source.take(self._worker.run(source.peek))
 
-        pages, turn = method(self._client, *args, **named), Lock()
+        source, turn = method(self._client, *args, **named), Lock()
         return iter(step, None)
 
     update_wrapper(call, method)
@@ -168,6 +172,7 @@ class BlockingClient:
     get = waited_for(Client.get)
     delete_prefix = waited_for(Client.delete_prefix)
     look_up = waited_for(Client.look_up)
+    watch = iterated(Client.watch)
     feed = iterated(Client.feed)
     modules = waited_for(Client.modules)
     deploy = waited_for(Client.deploy)

@@ -28,6 +28,7 @@ from ._one_address import choose_way
 from ._operation import Data, Operation, Read, Update, build, encode, whole
 from ._replicas import choose_zone
 from ._routes import Routes
+from ._watch import Hub, Watch
 from .v1 import feed_pb2 as feed_pb
 from .v1 import lockstep_pb2 as pb
 from .v1.tokens_pb2 import NewToken, Token, TokenList
@@ -68,7 +69,7 @@ class Client:
 
     def __init__(self, routes: Routes) -> None:
         """Use `connect`."""
-        self._routes = routes
+        self._routes, self._watches = routes, Hub(routes)
 
     async def __aenter__(self) -> Self:
         return self
@@ -161,6 +162,14 @@ class Client:
         if answer.found.status == pb.STATUS_COMMITTED:
             return committed(answer.found)
         return failure(answer.found, encode(id))
+
+    def watch(self, prefix: Data) -> Watch:
+        """The rows under a prefix with a whole {tag}, and then their changes, as updates.
+
+        It waits out failures, after which it gives all the rows again. So it does if it is not read
+        for long. It raises `Refused` if it cannot go on. docs/watches.md has the promises.
+        """
+        return Watch(self._watches, encode(prefix))
 
     def feed(
         self,

@@ -3,8 +3,9 @@
 import asyncio
 import os
 import re
-from collections.abc import AsyncIterable
+from collections.abc import AsyncIterable, Callable
 from contextlib import suppress
+from operator import methodcaller
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,6 +17,7 @@ from ._answer import failure, verdict
 from ._names import resolve
 from .v1 import feed_pb2 as feed_pb
 from .v1 import lockstep_pb2 as pb
+from .v1 import watch_pb2 as watch_pb
 
 MAX_MESSAGE_BYTES = 32 << 20
 DESCRIBE_TIMEOUT_S = 5
@@ -193,6 +195,15 @@ class Node:
         return await self.call(
             "Feed/ReadFeed", request, feed_pb.FeedPage, timeout_s, history=history
         )
+
+    def watch(self) -> "grpc.aio.StreamStreamCall[watch_pb.WatchRequests, watch_pb.WatchUpdates]":
+        serialize: Callable[[watch_pb.WatchRequests], bytes] = methodcaller("SerializeToString")
+        call = self._open_channel().stream_stream(
+            "/lockstep.v1.Watches/Watch",
+            serialize,
+            watch_pb.WatchUpdates.FromString,
+        )
+        return call(metadata=self._metadata)
 
     async def close(self) -> None:
         self.is_closed = True

@@ -29,7 +29,7 @@ REPLICA_TIMEOUT_S = 0.1
 # With these the replica itself is at fault.
 AILMENTS = {"replica_behind", "not_serving", "disconnected"}
 
-Spawn = Callable[[Coroutine[None, None, None]], None]
+Spawn = Callable[[Coroutine[None, None, None]], object]
 
 
 def choose_zone(zone: int | None) -> int:
@@ -79,7 +79,7 @@ class Replica:
 
 class Replicas:
     def __init__(self, access: Access, mark: Mark, zone: int, spawn: Spawn) -> None:
-        self._access, self._mark, self._zone, self._spawn = access, mark, zone, spawn
+        self._access, self._mark, self.zone, self._spawn = access, mark, zone, spawn
         self._cluster = pb.Cluster()
         # By partition and zone.
         self._listed: dict[tuple[int, int], pb.Node] = {}
@@ -111,7 +111,7 @@ class Replicas:
         for step in range(ZONES):
             if partition is None or (left_s := deadline - monotonic()) <= 0:
                 break
-            if not (replica := self._find((partition, (self._zone + step) % ZONES))):
+            if not (replica := self._find((partition, (self.zone + step) % ZONES))):
                 continue
             if not replica.is_ready:
                 break

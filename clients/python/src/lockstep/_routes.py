@@ -73,7 +73,7 @@ class Route:
 class Routes:
     def __init__(self, cluster: pb.Cluster, access: Access, endpoints: str, zone: int) -> None:
         self._cluster, self._has_met_own = cluster, False
-        self.access, self._loop = access, asyncio.get_running_loop()
+        self.access, self.loop = access, asyncio.get_running_loop()
         self._partitions, self._lanes = cluster.partitions, cluster.lanes
         self._owners, self._shape_version = list(cluster.slot_owners), cluster.shape_version
         self._all: dict[str, Route] = {}
@@ -84,7 +84,7 @@ class Routes:
         self._usual_wait_s = 0.0
         self._witnesses = Witnesses()
         self.mark = Mark(cluster.history)
-        self.replicas = Replicas(access, self.mark, zone, self._spawn)
+        self.replicas = Replicas(access, self.mark, zone, self.spawn)
         # Once the mark's history is known to be lost, the answer to every further request.
         self.history_changed: pb.Answer | None = None
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
@@ -92,11 +92,11 @@ class Routes:
         self.throttles = Throttles()
         self.open = True
         self._follow(cluster)
-        self._spawn(self._seek(endpoints))
+        self.spawn(self._seek(endpoints))
 
     def check_owner(self) -> None:
         _fork.check()
-        if asyncio.get_running_loop() is not self._loop:
+        if asyncio.get_running_loop() is not self.loop:
             raise RuntimeError(
                 "this client belongs to another event loop: connect once in each asyncio.run(), "
                 "and once in each thread"
@@ -122,7 +122,7 @@ class Routes:
             old = self._all.get(info.name)
             if info.HasField("lane") and (not old or old.info.replacements < info.replacements):
                 self._all[info.name] = route = self._open(info)
-                self._spawn(self._watch(route))
+                self.spawn(self._watch(route))
 
     def _open(self, info: pb.Node) -> Route:
         def hear(answer: pb.Answer, sent: Moment) -> None:
@@ -132,9 +132,11 @@ class Routes:
         route = Route(info, node, Outbox(node, self.mark, hear))
         return route
 
-    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+    def spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        """The task is cancelled when the client closes."""
         self._watchers.add(watcher := asyncio.create_task(work))
         watcher.add_done_callback(self._watchers.discard)
+        return watcher
 
     async def _seek(self, endpoints: str) -> None:
         """Asks the endpoints in turn where the sequencers are, while none of those serves."""
