@@ -62,6 +62,7 @@ pub use machine::Backup;
 pub use nemesis::Incident;
 pub use scenario::Scenario;
 pub use slowness::Slowness;
+pub use state_disk::store_in_memory;
 pub use sweep::{Failure, Sweep, sweep};
 pub use tally::{Seen, Tally};
 pub use traffic::Traffic;

@@ -92,6 +92,13 @@ impl State {
     }
 }
 
+/// An empty store that never fails, and whose reads never wait.
+pub fn store_in_memory() -> Arc<dyn StateStore> {
+    let disk = Arc::<StateDisk>::default();
+    disk.state().cached_percent = 100;
+    Arc::new(Witnessed::<dyn StateStore>(disk))
+}
+
 fn is_row_or_record(key: &[u8]) -> bool {
     key[0] <= 0x80
 }

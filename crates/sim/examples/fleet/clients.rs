@@ -162,6 +162,17 @@ impl Clients {
         }
     }
 
+    /// A sequencer has started again, and knows nothing of what it owed.
+    pub fn reconnect(&mut self, to: usize, now: f64) {
+        self.routes[to] = Route { longest_silence: 20e3, ..Route::default() };
+        for (&number, request) in self.pending.iter_mut().filter(|it| it.1.copies.contains(&to)) {
+            request.copies.retain(|&it| it != to);
+            if request.copies.is_empty() {
+                self.retries.push_back((now + BACK_OFF_US, number));
+            }
+        }
+    }
+
     /// Fails what is still pending.
     pub fn give_up(&mut self) {
         Vec::from_iter(self.pending.keys().copied()).into_iter().for_each(|it| self.end(it, NEVER));

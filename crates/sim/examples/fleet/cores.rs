@@ -4,7 +4,6 @@
 
 use std::time::Duration;
 
-use fastrand::Rng;
 use lockstep_consensus::registrar::{Records, Registrar, RegistrarEffects, groups_of};
 use lockstep_executor::Replica;
 use lockstep_model::{
@@ -12,12 +11,12 @@ use lockstep_model::{
     log::LaneEntry,
     message::{Consensus, Message, Order},
     stages::StageTimes,
-    store::{LogId, LogWrite, StoredLog},
+    store::{LogId, LogWrite},
     tuning::Tuning,
 };
 use lockstep_sequencer::{Answer, Boot, Sequencer, Submission, SubmissionId};
 
-use crate::load::Trade;
+use crate::{load::Trade, world::Folder};
 
 /// A sequencer takes no more requests in one turn.
 const TURN_REQUESTS: usize = 1024;
@@ -53,17 +52,21 @@ pub struct Turn {
     pub writes: Vec<LogWrite>,
     pub plans: Vec<lockstep_sequencer::Job>,
     pub jobs: Vec<lockstep_executor::Job>,
-    pub registers: bool,
+    pub records: Option<Records>,
 }
 
 impl Core {
-    pub fn new(id: NodeId, topology: Topology, settings: &Settings, rng: &mut Rng) -> Core {
-        let (seed, now) = (rng.u64(..), Time::default());
+    pub fn new(
+        id: NodeId,
+        topology: Topology,
+        settings: &Settings,
+        folder: &Folder,
+        (seed, now): (u64, Time),
+    ) -> Core {
         if let NodeId::Sequencer(..) = id {
             let memory =
                 Memory::of(Memory::SEQUENCER_DEFAULT_BYTES).with_wards(topology.deputies());
-            let log = StoredLog::of_founder;
-            let (lane_log, epoch_log, ward_logs) = (log(), log(), [log(), log()]);
+            let [lane_log, epoch_log, ward_logs @ ..] = folder.logs.clone();
             let boot = Boot { lane_log, epoch_log, ward_logs, seed, ..Boot::default() };
             let settings = Settings { memory, ..settings.clone() };
             return Core::Sequencer(Sequencer::new(id, topology, settings, boot, now).into());
@@ -71,7 +74,8 @@ impl Core {
         let registrar =
             settings.genesis.first_config(topology).registrars.contains(&id).then(|| {
                 let tuning = Tuning::derive(settings).expect("the settings are valid").consensus;
-                Registrar::new(groups_of(topology), tuning, Records::default(), seed, now).into()
+                Registrar::new(groups_of(topology), tuning, folder.records.clone(), seed, now)
+                    .into()
             });
         let replica = Replica::new(id, topology, settings.clone(), Box::new(Trade), seed, now);
         Core::Replica(replica.into(), registrar)
@@ -215,7 +219,7 @@ fn replica_turn(
         deadline: due.map_or(deadline, |due| due.min(deadline)),
         messages: effects.messages,
         jobs: effects.jobs,
-        registers: registered.store.is_some(),
+        records: registered.store,
         ..Turn::default()
     }
 }

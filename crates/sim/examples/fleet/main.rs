@@ -9,6 +9,7 @@
 
 mod clients;
 mod cores;
+mod course;
 mod disk;
 mod floor;
 mod load;

@@ -81,6 +81,12 @@ pub struct Options {
     /// Pause it for so many seconds [default: it loses power, and stays away]
     #[arg(long, help_heading = "Fault")]
     pub pause: Option<f64>,
+    /// Kill its processes, and start them again after so many seconds
+    #[arg(long, conflicts_with = "pause", help_heading = "Fault")]
+    pub restart: Option<f64>,
+    /// They start on empty disks
+    #[arg(long, requires = "restart", help_heading = "Fault")]
+    pub empty: bool,
 
     /// Also print the CPU by role, the frames, the cores' events, each lane, and a failure's course
     #[arg(long, short)]
@@ -124,8 +130,8 @@ impl Options {
         Settings {
             epoch_interval: ms(self.epoch_ms, default.epoch_interval),
             election_timeout: ms(self.election_ms, default.election_timeout),
-            // This keeps the rig's memory small.
-            checkpoint_interval: Duration::from_millis(700),
+            // A short one keeps the rig's memory small, but a replay needs that of a busy replica.
+            checkpoint_interval: Duration::from_millis(self.restart.map_or(700, |_| 4000)),
             ..default
         }
     }

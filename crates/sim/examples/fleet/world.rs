@@ -1,24 +1,23 @@
 //! The fleet, and the events that drive it.
 
+mod faults;
+
 use std::{
     collections::{BTreeMap, HashMap},
     ops::Range,
-    sync::Arc,
     time::Duration,
 };
 
 use fastrand::Rng;
-use lockstep_model::{
-    Counters, NodeId, PartitionId, Time, Topology, Zone, codec, stages::StageTimes,
-    store::StateStore,
-};
+pub use faults::Folder;
+use lockstep_model::{Counters, NodeId, Time, Topology, Zone, codec, stages::StageTimes};
 use lockstep_sequencer::{Answer, Status, SubmissionId};
 
 use crate::{
     clients::Clients,
     cores::{Core, Frame, Input, Turn, plan_price},
+    course::{self, Course},
     disk::{Begun, Disk},
-    load::Wallets,
     machine::{Machine, NEVER, Thread, hop},
     noise::Processor,
     options::{Layout, Options, Victim},
@@ -48,6 +47,7 @@ pub struct World {
     pub nodes: Vec<Node>,
     pub clients: Clients,
     pub tally: Tally,
+    pub course: Course,
     now: f64,
     window: Range<f64>,
     rng: Rng,
@@ -56,13 +56,15 @@ pub struct World {
     serial: u64,
     /// When the last frame arrives on each connection.
     arrivals: HashMap<(usize, usize), f64>,
-    store: Arc<dyn StateStore>,
 }
 
 pub struct Node {
     pub id: NodeId,
     pub core: Core,
     pub disk: Disk,
+    folder: Folder,
+    /// From its kill to its restart.
+    pub is_down: bool,
     pub thread: usize,
     inbox: Vec<Input>,
     due_at: f64,
@@ -85,6 +87,7 @@ pub struct Tally {
     pub stage_times: Vec<(usize, StageTimes)>,
     pub leader_changes: u32,
     pub counters_before: Counters,
+    counters_of_the_dead: Counters,
 }
 
 enum Event {
@@ -105,6 +108,8 @@ enum Event {
     Deploy,
     Measure,
     Fail(Victim),
+    Restart(usize),
+    Step,
     /// Prints where things stand, and does so again this many times.
     Watch(u32),
 }
@@ -147,9 +152,12 @@ impl World {
                 threads.push(Thread { machine, nodes, processor, free_at, wakes_at, busy_us });
             }
             threads[thread].nodes.push(index);
+            let folder = Folder::of_founder(&options);
             nodes.push(Node {
                 id,
-                core: Core::new(id, topology, &settings, &mut rng),
+                core: Core::new(id, topology, &settings, &folder, (rng.u64(..), Time::default())),
+                folder,
+                is_down: false,
                 disk: Disk::new(options.sync_ms * 1e3, tenants, &mut rng),
                 thread,
                 inbox: Vec::new(),
@@ -174,7 +182,7 @@ impl World {
             events: BTreeMap::new(),
             serial: 0,
             arrivals: HashMap::new(),
-            store: Arc::new(Wallets::default()),
+            course: Course::default(),
         }
     }
 
@@ -185,6 +193,9 @@ impl World {
         self.at(self.window.start, Event::Measure);
         if let Some(victim) = self.options.fail {
             self.at(self.window.start + self.options.fail_at * 1e6, Event::Fail(victim));
+            if self.options.verbose {
+                self.at(self.window.start, Event::Step);
+            }
         }
         while !self.clients.has_ended(self.now) && self.now < self.window.end + MAX_DRAIN_US {
             let ((time, _), event) = self.events.pop_first().expect("the clients go on");
@@ -199,7 +210,7 @@ impl World {
     }
 
     pub fn counters(&self) -> Counters {
-        let mut all = Counters::default();
+        let mut all = self.tally.counters_of_the_dead.clone();
         self.nodes.iter().for_each(|node| all.merge(&node.core.counters(self.time())));
         all
     }
@@ -220,12 +231,16 @@ impl World {
     }
 
     pub fn epoch_leader(&self) -> Option<usize> {
-        let is_awake = |&it: &usize| !self.machines[it].away.contains(&self.now);
+        let is_awake = |&it: &usize| !self.is_away(it);
         self.sequencers().filter(is_awake).find(|&it| self.status(it).epoch_leader)
     }
 
     pub fn status(&self, sequencer: usize) -> Status {
         self.nodes[sequencer].core.sequencer().expect("they come first").status(self.time())
+    }
+
+    fn is_away(&self, sequencer: usize) -> bool {
+        self.nodes[sequencer].is_down || self.machines[sequencer].away.contains(&self.now)
     }
 
     fn is_measuring(&self) -> bool {
@@ -283,6 +298,11 @@ impl World {
             Event::Deploy => self.clients.deploy(),
             Event::Measure => self.tally.counters_before = self.counters(),
             Event::Fail(victim) => self.fail(victim),
+            Event::Restart(node) => self.restart(node),
+            Event::Step => {
+                course::print_step(self);
+                self.at(self.now + course::STEP_US, Event::Step);
+            }
             Event::Watch(left) => {
                 report::print_moment(self);
                 if left > 0 {
@@ -307,11 +327,11 @@ impl World {
             let (node, away) = (&self.nodes[index], &self.machines[index].away);
             let leads = node.core.sequencer().is_some_and(|it| it.lane_leader() == Some(node.id));
             // A leader that wakes takes a moment to learn that it has been replaced.
-            let is_stale = (away.start..away.end + 50e3).contains(&self.now);
+            let is_stale = node.is_down || (away.start..away.end + 50e3).contains(&self.now);
             let known = self.clients.leaders[index / 3];
             let known_leads = self.nodes[known].core.sequencer().and_then(|it| it.lane_leader())
                 == Some(self.nodes[known].id)
-                && !self.machines[known].away.contains(&self.now);
+                && !self.is_away(known);
             if leads && !is_stale && !known_leads {
                 self.clients.leaders[index / 3] = index;
                 self.tally.leader_changes += u32::from(self.is_measuring());
@@ -319,31 +339,11 @@ impl World {
         }
     }
 
-    fn fail(&mut self, victim: Victim) {
-        let leader = *self.clients.leaders.last().expect("there is a lane");
-        let epoch_leader = self.epoch_leader().expect("an epoch leader, when the fault is due");
-        let zone_of = |node: usize| (node % 3..self.machines.len()).step_by(3).collect();
-        let failed = match victim {
-            Victim::Leader => vec![leader],
-            Victim::Follower => vec![leader / 3 * 3 + (leader + 1) % 3],
-            Victim::Replica => {
-                let partition = PartitionId(self.topology.lanes - 1);
-                let replica = NodeId::Replica(partition, self.nodes[leader].id.zone());
-                vec![self.machine_of(self.index_of(replica))]
-            }
-            Victim::EpochLeader => vec![epoch_leader],
-            Victim::Zone => zone_of(epoch_leader),
-            Victim::LeadersZone => zone_of(leader),
-        };
-        if self.options.verbose {
-            self.at(self.now, Event::Watch(30));
-        }
-        let until = self.options.pause.map_or(NEVER, |seconds| self.now + seconds * 1e6);
-        failed.into_iter().for_each(|machine| self.machines[machine].away = self.now..until);
-    }
-
     fn give(&mut self, index: usize, input: Input) {
         let node = &mut self.nodes[index];
+        if node.is_down {
+            return;
+        }
         let mut wakes = true;
         if let Input::Submit(batch) = &input {
             node.unannounced += batch.len();
@@ -447,6 +447,13 @@ impl World {
             let cost = cost * self.options.slowdown;
             (kernel_us, clock) =
                 (kernel_us + cost, self.threads[thread].processor.run(clock, cost));
+            if role == "lane leaders" {
+                self.course.frames += usize::from(is_write);
+                for (length, message) in &frame {
+                    let sent = self.course.sent.entry(message.kind().into()).or_default();
+                    *sent = [sent[0] + 1, sent[1] + length];
+                }
+            }
             if self.is_measuring() {
                 let tally = self.tally.frames.entry(frame[0].1.kind().into()).or_default();
                 *tally = [tally[0] + u64::from(is_write), tally[1] + bytes(&frame) as u64];
@@ -479,6 +486,10 @@ impl World {
 
     /// Hands out what other threads do for a turn that ends at `clock`.
     fn start_jobs(&mut self, index: usize, turn: &mut Turn, clock: f64) {
+        let folder = &mut self.nodes[index].folder;
+        for write in turn.writes.iter().filter(|_| self.options.restart.is_some()) {
+            folder.logs[write.log as usize].apply(write);
+        }
         let begun = self.nodes[index].disk.write(std::mem::take(&mut turn.writes), clock);
         self.follow_disk(index, begun);
         for plan in turn.plans.drain(..) {
@@ -487,10 +498,11 @@ impl World {
             self.at(at, Event::Give(index, Input::Planned(plan.run())));
         }
         for job in turn.jobs.drain(..) {
-            let done = job.run(&self.store).expect("no disk fails");
+            let done = job.run(&self.nodes[index].folder.store).expect("no disk fails");
             self.at(clock + 200.0, Event::Give(index, Input::Finished(done)));
         }
-        if turn.registers {
+        if let Some(records) = turn.records.take() {
+            self.nodes[index].folder.records = records;
             self.at(clock + 1e3 * self.options.sync_ms, Event::Give(index, Input::Registered));
         }
     }
