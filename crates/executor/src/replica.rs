@@ -167,8 +167,11 @@ impl Replica {
             (_, Message::Sibling(Sibling::RecordShare(bytes))) => {
                 context.record_shares.set(from.zone(), bytes);
             }
-            (phase, Message::Sibling(Sibling::Progress { done, archived_after, is_serving })) => {
-                context.sibling_reports.hear_serving(from, is_serving, now);
+            (
+                phase,
+                Message::Sibling(Sibling::Progress { done, archived_after, is_serving, is_active }),
+            ) => {
+                context.sibling_reports.hear_serving(from, is_serving, is_active, now);
                 context.sibling_reports.hear(from, done, archived_after, now);
                 if let Phase::Running(running) = phase {
                     running.trim_archive(context);
@@ -647,10 +650,12 @@ impl Replica {
         };
         let is_serving = !self.draining
             && matches!(&self.phase, Phase::Running(running) if running.impediment(context.now).is_none());
+        let is_active =
+            matches!(&self.phase, Phase::Running(running) if running.is_active(context.now));
         for sibling in context.siblings() {
             context.send(
                 sibling,
-                Sibling::Progress { done: done.clone(), archived_after, is_serving },
+                Sibling::Progress { done: done.clone(), archived_after, is_serving, is_active },
             );
         }
     }

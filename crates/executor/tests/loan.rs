@@ -18,7 +18,7 @@ use lockstep_model::{
     change_log::{ChangeLog, MemoryChangeLog},
     codec::{self, Raw},
     log::{BatchId, Section, Stamp},
-    message::{Addressed, Down, Message, Relayed, Slices, Up},
+    message::{Addressed, Down, Message, Refetch, Slices, Up},
     slice::{
         Borrowing, EncodedLends, Envelope, HostedDraft, Inherited, Lend, LoanId, LoanKind,
         LoanNumber, LoanUse, Renewal, Round, RowSet, Slice,
@@ -442,28 +442,16 @@ impl Cluster {
                 let run = row_sets.runs().next().unwrap();
                 (run.to, show_row_sets(from, &run.encoded))
             }
-            Message::Relay { to: NodeId::Replica(to, _), body, .. } => match &**body {
-                Relayed::WantRowSets { wanted, .. } => {
-                    let kind = kind_sent_by(*to);
-                    let ask = |id: &LoanId| format!("please send the {kind} of epoch {}", id.epoch);
-                    (*to, wanted.iter().map(ask).collect())
-                }
-                Relayed::RowSets(reply) => (*to, show_row_sets(from, &reply.row_sets)),
-                Relayed::ReconQuery(_) => unreachable!("every key is declared"),
-                Relayed::WantPreview { .. }
-                | Relayed::Preview { .. }
-                | Relayed::ProxyLoans { .. } => unreachable!("there is no drop"),
-                Relayed::Timers(..) => unreachable!("no timer is set"),
-                Relayed::Reads { .. } | Relayed::Rows { .. } => {
-                    unreachable!("all reads are logged")
-                }
-                Relayed::Suspect
-                | Relayed::Refused { .. }
-                | Relayed::WantSeed(_)
-                | Relayed::Seed(..) => {
-                    unreachable!("only sequencers send that")
-                }
-            },
+            Message::Errands(errands) => {
+                let to = if from == HOST { HOME } else { HOST };
+                let kind = kind_sent_by(to);
+                let ask = |id: &LoanId| format!("please send the {kind} of epoch {}", id.epoch);
+                let lines = errands.iter().flat_map(|errand| match errand.body() {
+                    Refetch::Want { wanted, .. } => wanted.iter().map(ask).collect(),
+                    Refetch::Resent(reply) => show_row_sets(from, &reply.row_sets),
+                });
+                (to, lines.collect())
+            }
             Message::ExecResults { exec_results, .. } => {
                 let results = codec::each(exec_results).map(show_result);
                 self.transcript.extend(results.map(|it| format!("{} -> client: {it}", name(from))));

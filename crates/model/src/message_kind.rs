@@ -83,7 +83,7 @@ impl Message {
             Message::Sibling(_) => Kind::Sibling,
             Message::RowSets(_) => Kind::RowSets,
             Message::ExecResults { .. } => Kind::ExecResults,
-            Message::Relay { .. } => Kind::Relay,
+            Message::Relay { .. } | Message::Errands(_) => Kind::Relay,
         }
     }
 }

@@ -7,8 +7,8 @@ use lockstep_model::{
     log::{EpochRecord, LaneEntry},
     message::{
         Addressed, Class, Consensus, Custody, DepositRoom, DiskState, Down, GateId, Handling,
-        HealthIssue, Hot, Leg, Message, Order, RaftKind, Registry, Relayed, Sibling, Tokens, Trip,
-        Up, Want,
+        HealthIssue, Hot, Leg, Message, Order, RaftKind, Refetch, Registry, Relayed, Sibling,
+        Tokens, Trip, Up, Want,
     },
     slice::{Borrowing, Inherited, Lend, LoanKind, Renewal, Slice},
     store::LogId,
@@ -21,7 +21,7 @@ fn a_change_to_any_format_comes_with_a_new_version() {
         (19, "24402688425b42bf"),
         [
             lockstep_model::range::Start, lockstep_model::timer::QueueNews, lockstep_model::message::ReceiptUse,
-            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Custody, Consensus, Handling, Order, Down, Up, Relayed, Want,
+            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Custody, Consensus, Handling, Order, Down, Up, Relayed, Refetch, Want,
             lockstep_model::message::Retired, Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, IdKind, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, lockstep_model::NotCallable, ExecResult, Addressed, lockstep_model::message::RowSetRun, lockstep_model::moves::Phase, lockstep_model::moves::Cause, lockstep_model::moves::Next, lockstep_model::standby::Stage, lockstep_model::era::LaneStage, lockstep_model::era::Era, lockstep_model::message::SeedPart, Config, EpochRecord, Slice, lockstep_model::change_log::Block,
             lockstep_model::message::LeaseStep, lockstep_model::read::Decline

@@ -20,6 +20,7 @@ pub struct Traffic {
     pub syncs: u64,
     /// Of the row sets that it has sent unasked.
     pub row_set_bytes: u64,
+    pub errand_messages: u64,
     /// The size of the largest message that carried a reconnaissance query.
     pub max_query_bytes: usize,
 }
@@ -44,6 +45,7 @@ impl World {
             if let Message::RowSets(_) = message {
                 traffic.row_set_bytes += bytes.len() as u64;
             }
+            traffic.errand_messages += u64::from(matches!(message, Message::Errands(_)));
             if let Message::Relay { body, .. } = message
                 && matches!(**body, Relayed::ReconQuery(_))
             {

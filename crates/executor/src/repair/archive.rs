@@ -7,9 +7,10 @@
 //! which then replays from their *archives* at its own pace.
 //!
 //! Inputs are gathered in segments. Usually the siblings report within a moment that they have got
-//! past a segment, and it is dropped without ever having left memory. Otherwise it moves to a
-//! [scratch](lockstep_model::store::Scratch) file. Among the rows it would be compacted with them,
-//! and checkpoints would wait for that.
+//! past a segment, which is then *spare*. It stays while memory allows, until the partition's watermark has passed it:
+//! a sibling that restarts can then replay without asking hundreds of lenders through their sequencers.
+//! A segment that is still needed moves to a [scratch](lockstep_model::store::Scratch) file when memory
+//! is short. Among the rows it would be compacted with them, and checkpoints would wait for that.
 //!
 //! An archive holds up nothing. It drops what is still needed if its sibling falls silent, if the
 //! disk is too slow or nearly full, or once its share of the disk is full. A restart empties it.
@@ -39,6 +40,8 @@ const MAX_QUERIES: usize = 64;
 #[derive(Default)]
 pub struct Archive {
     dropped: Epoch,
+    /// The inputs up to here are spare.
+    used: Epoch,
     /// Oldest first.
     sealed: VecDeque<Segment>,
     /// A run of ([`Input`], its encoding).
@@ -98,8 +101,23 @@ impl Archive {
         }
     }
 
+    /// Notes up to which epoch all replicas have `used` the inputs, and have `stored` what came of them.
+    pub fn note_progress(&mut self, used: Epoch, stored: Epoch, context: &Context) {
+        self.used = used;
+        self.trim(used.min(stored));
+        self.drop_spares(context);
+    }
+
+    fn drop_spares(&mut self, context: &Context) {
+        while self.bytes > context.settings.memory.archive_bytes / 2
+            && let Some(oldest) = self.sealed.front().filter(|it| it.span.last() <= self.used)
+        {
+            self.trim(oldest.span.last());
+        }
+    }
+
     /// Drops the inputs up to an epoch.
-    pub fn trim(&mut self, through: Epoch) {
+    fn trim(&mut self, through: Epoch) {
         self.dropped = self.dropped.max(through);
         while let Some(segment) = self.sealed.pop_front_if(|it| it.span.last() <= self.dropped) {
             self.bytes -= segment.bytes;
@@ -132,6 +150,7 @@ impl Archive {
     /// Keeps the archive within its shares of memory and of the disk. Beyond an eighth of the latter, it leaves the store
     /// as much room as it takes. On a full disk it keeps only what need not be stored.
     pub fn give_way(&mut self, disk_room: u64, context: &mut Context) {
+        self.drop_spares(context);
         let memory = &context.settings.memory;
         let half_room = (disk_room as usize).saturating_add(self.bytes) / 2;
         let max_bytes = match disk_room {

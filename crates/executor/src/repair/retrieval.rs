@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use lockstep_model::{
     Epoch, NodeId, codec,
-    message::{Message, Relayed, Resent, Sibling, Slices, Want, Watermark, fingerprint},
+    message::{Message, Refetch, Resent, Sibling, Slices, Want, Watermark, fingerprint},
     slice::LoanId,
     store::Scratch,
     tuning::ExecutorTuning,
@@ -227,7 +227,7 @@ impl Search {
         };
         let missing = wanted.into_iter().zip(self.found).find(|(_, found)| !found);
         let gone = missing.map(|(id, _)| (id, Watermark::default()));
-        let body = Box::new(Relayed::RowSets(Resent { gone, ..self.reply.finish() }));
-        (self.from, Message::Relay { from: me, to: self.from, via: me.zone(), body })
+        let reply = Refetch::Resent(Resent { gone, ..self.reply.finish() });
+        (self.from, reply.alone(me, (self.from, me.zone())).into())
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{Epoch, NodeId, Time, message::Watermark, tuning::ExecutorTuning};
+use smallvec::SmallVec;
 
 #[derive(Default)]
 pub struct Siblings {
@@ -10,8 +11,8 @@ pub struct Siblings {
     progress: BTreeMap<NodeId, (Watermark, Time)>,
     /// The last epoch that each one's archive may lack inputs for, and when it last had an archive.
     archives: BTreeMap<NodeId, (Epoch, Time)>,
-    /// When each last said that it serves, unless it has said otherwise since.
-    serving: BTreeMap<NodeId, Time>,
+    /// When each last said that it serves, unless it has said otherwise since, and whether it was active.
+    serving: BTreeMap<NodeId, (Time, bool)>,
 }
 
 impl Siblings {
@@ -29,9 +30,9 @@ impl Siblings {
         }
     }
 
-    pub fn hear_serving(&mut self, from: NodeId, is_serving: bool, now: Time) {
+    pub fn hear_serving(&mut self, from: NodeId, is_serving: bool, is_active: bool, now: Time) {
         match is_serving {
-            true => self.serving.insert(from, now),
+            true => self.serving.insert(from, (now, is_active)),
             false => self.serving.remove(&from),
         };
     }
@@ -41,7 +42,11 @@ impl Siblings {
     }
 
     pub fn count_serving(&self, now: Time, tuning: &ExecutorTuning) -> usize {
-        self.serving.values().filter(|&&at| now - at < 2 * tuning.hash_interval).count()
+        self.serving.keys().filter(|it| self.serves(it, now, tuning)).count()
+    }
+
+    fn serves(&self, sibling: &NodeId, now: Time, tuning: &ExecutorTuning) -> bool {
+        self.serving.get(sibling).is_some_and(|&(at, _)| now - at < 2 * tuning.hash_interval)
     }
 
     /// Notes that a sibling's archive lacks an input of this epoch, whatever it says later.
@@ -63,11 +68,48 @@ impl Siblings {
         now: Time,
         tuning: &ExecutorTuning,
     ) -> Option<NodeId> {
-        let has_it = |(_, (dropped, heard)): &(_, &(Epoch, Time))| {
+        self.choose(self.archivists(epoch, now, tuning), epoch, attempt)
+    }
+
+    /// The same among those that serve. One that replays too would seldom have them yet.
+    pub fn serving_archivist(
+        &self,
+        epoch: Epoch,
+        attempt: u32,
+        now: Time,
+        tuning: &ExecutorTuning,
+    ) -> Option<NodeId> {
+        let all = self.archivists(epoch, now, tuning);
+        self.choose(all.filter(|it| self.serves(it, now, tuning)), epoch, attempt)
+    }
+
+    fn archivists(
+        &self,
+        epoch: Epoch,
+        now: Time,
+        tuning: &ExecutorTuning,
+    ) -> impl Iterator<Item = NodeId> {
+        let has_it = move |(_, (dropped, heard)): &(_, &(Epoch, Time))| {
             *dropped < epoch && now - *heard < tuning.archivist_timeout
         };
-        let mut archivists = self.archives.iter().filter(has_it).map(|(&sibling, _)| sibling);
-        let first = archivists.next()?;
-        Some(archivists.next().filter(|_| attempt % 2 == 1).unwrap_or(first))
+        self.archives.iter().filter(has_it).map(|(&sibling, _)| sibling)
+    }
+
+    /// Callers wait for an active sibling, so it comes first only for inputs that are too new for the other.
+    fn choose(
+        &self,
+        siblings: impl Iterator<Item = NodeId>,
+        epoch: Epoch,
+        attempt: u32,
+    ) -> Option<NodeId> {
+        let mut siblings = SmallVec::<[_; 2]>::from_iter(siblings);
+        siblings.sort_by_key(|sibling| {
+            let is_active = self.serving.get(sibling).is_some_and(|&(_, it)| it);
+            match self.progress[sibling].0.through >= epoch {
+                true => (false, is_active),
+                false => (true, !is_active),
+            }
+        });
+        siblings.get(attempt as usize % siblings.len().max(1)).copied()
     }
 }

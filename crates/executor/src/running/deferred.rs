@@ -31,7 +31,7 @@ impl Deferred {
 }
 
 impl Running {
-    pub(super) fn is_active(&self, now: Time) -> bool {
+    pub fn is_active(&self, now: Time) -> bool {
         self.audience.is_active(self.subscription.dispatcher().zone(), now)
     }
 

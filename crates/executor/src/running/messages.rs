@@ -7,7 +7,7 @@
 
 use lockstep_model::{
     Event, NodeId, Zone,
-    message::{Down, Message, Relayed, Resent, RowSetRun, Sibling, Want},
+    message::{Down, Message, Relayed, RowSetRun, Sibling},
     store::Fault,
 };
 
@@ -67,6 +67,9 @@ impl Running {
                 for RowSetRun { encoded: run, .. } in row_sets.runs() {
                     self.scheduler.receive_row_sets(&run, unasked_at);
                 }
+            }
+            Message::Errands(errands) => {
+                errands.iter().for_each(|errand| self.receive_errand(errand, context))
             }
             Message::Relay { from, via, body, .. }
                 if matches!(*body, Relayed::ReconQuery(_) | Relayed::WantPreview { .. })
@@ -136,66 +139,28 @@ impl Running {
         body: Relayed,
         context: &mut Context,
     ) {
-        let is_sibling = context.siblings().contains(&from);
-        match (body, from) {
-            (Relayed::RowSets(mut reply), _) => {
-                let gone = reply.gone.take();
-                if let NodeId::Replica(partition, zone) = from
-                    && !reply.row_sets.is_empty()
-                {
-                    self.suppliers.insert(partition, zone);
-                }
-                context.counters.add(Event::RowSetFragments, usize::from(reply.fragment.is_some()));
-                context.counters.add(Event::ArchiveReplayed, usize::from(is_sibling));
-                self.scheduler.receive_reply(reply, (from, via), context.now);
-                let inbox = &self.scheduler.exchange().inbox;
-                match gone.filter(|&(id, _)| inbox.awaits(id)) {
-                    Some((id, _)) if is_sibling => context.sibling_reports.lacks(from, id.epoch),
-                    Some((id, watermark)) => {
-                        context.counters.count(Event::RowSetsGone);
-                        (self.gone_row_set, self.released) =
-                            (Some(id), self.released.union(&watermark));
-                    }
-                    None => {}
-                }
-            }
+        match body {
             _ if self.audit.is_mute(context.now) || !self.is_checked() => {}
-            (Relayed::WantRowSets { wanted, want }, _) if is_sibling => {
-                self.archive.ask(from, Query::RowSets(wanted, want));
-            }
-            (Relayed::WantRowSets { wanted, want }, NodeId::Replica(partition, _)) => {
-                let (exchange, tuning) = (self.scheduler.exchange(), &context.tuning.executor);
-                let mut reply = exchange.sent_log.find(partition, (&wanted, want), tuning);
-                if want == Want::Probe && exchange.resend_renewals(&wanted, &mut reply) {
-                    context.counters.count(Event::RenewalsResent);
-                }
-                if reply != Resent::default() {
-                    let has_rows = !reply.row_sets.is_empty() || reply.fragment.is_some();
-                    context.counters.add(Event::RowSetsResent, usize::from(has_rows));
-                    self.relay(from, via, Relayed::RowSets(reply), context);
-                }
-            }
-            (Relayed::Refused { work }, _) => self.load_meter.window.refused += work,
-            (Relayed::WantSeed(part), _) => self.give_seed((from, via), part, context),
-            (Relayed::Seed(..) | Relayed::Reads { .. } | Relayed::Rows { .. }, _) => {}
-            (Relayed::ReconQuery(recon_query), _) => {
+            Relayed::Refused { work } => self.load_meter.window.refused += work,
+            Relayed::WantSeed(part) => self.give_seed((from, via), part, context),
+            Relayed::Seed(..) | Relayed::Reads { .. } | Relayed::Rows { .. } => {}
+            Relayed::ReconQuery(recon_query) => {
                 if self.subscription.is_current(self.admitted(), context.now)
                     && self.recon_queries.len() < context.tuning.executor.max_recon_queries
                 {
                     self.recon_queries.push_back((from, context.now, recon_query));
                 }
             }
-            (Relayed::WantPreview { ticket, wanted }, _) => {
+            Relayed::WantPreview { ticket, wanted } => {
                 if self.subscription.is_current(self.admitted(), context.now) {
                     self.previews.want(from, ticket, wanted, context.now);
                 }
             }
-            (Relayed::ProxyLoans { home, loans }, _) => {
+            Relayed::ProxyLoans { home, loans } => {
                 self.previews.hear_proxy_loans((from, home), loans, context.now)
             }
-            (Relayed::Timers(queue, news), _) => self.timer_reads.hear(from, queue, news),
-            (Relayed::WantRowSets { .. }, NodeId::Sequencer(..))
-            | (Relayed::Suspect | Relayed::Preview { .. }, _) => {}
+            Relayed::Timers(queue, news) => self.timer_reads.hear(from, queue, news),
+            Relayed::Suspect | Relayed::Preview { .. } => {}
         }
     }
 }

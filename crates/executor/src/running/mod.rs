@@ -119,6 +119,8 @@ pub struct Running {
     replay_window: ReplayWindow,
     /// In a replay: which replica of each partition last supplied row sets. Its siblings may be replaying too.
     suppliers: BTreeMap<PartitionId, Zone>,
+    /// What this turn sends through the dispatcher: a sequence of [`Errand`](lockstep_model::message::Errand)s.
+    errands: Vec<u8>,
     /// The last epoch that was complete when row sets were last sent.
     sent_through: Epoch,
     checkpointing: bool,
@@ -213,6 +215,7 @@ impl Running {
             pileup: Pileup::default(),
             replay_window: ReplayWindow::default(),
             suppliers: BTreeMap::new(),
+            errands: Vec::new(),
             sent_through: Epoch(0),
             checkpointing: false,
             is_checkpoint_awaited: false,
@@ -275,6 +278,7 @@ impl Running {
         watches.poll(source.as_mut(), reads, context);
         reads.poll(source, context);
         self.ask_for_row_sets(context);
+        self.send_errands(context);
         self.ask_for_archived_slices(context);
         self.note_borrowing();
         self.keep_archive(context);
@@ -516,8 +520,7 @@ impl Running {
     }
 
     fn relay(&self, to: NodeId, via: Zone, body: Relayed, context: &mut Context) {
-        let is_sibling = context.siblings().contains(&to);
-        let hop = if is_sibling { to } else { self.subscription.dispatcher() };
-        context.send(hop, Message::Relay { from: context.me, to, via, body: Box::new(body) });
+        let message = Message::Relay { from: context.me, to, via, body: Box::new(body) };
+        context.send(self.subscription.dispatcher(), message);
     }
 }

@@ -51,11 +51,13 @@ impl Running {
         let (own, tuning) = (self.progress(), &context.tuning.executor);
         let stuck = Vec::from_iter(self.scheduler.unfinished_for(tuning.max_stop_behind));
         let is_stuck = |epoch: &Epoch| stuck.binary_search_by_key(epoch, |it| it.0).is_ok();
-        let unneeded =
-            context.sibling_reports.progress(context.now, tuning).chain([&own]).map(|done| {
-                done.open.iter().find(|it| !is_stuck(it)).map_or(done.through, |open| open.back(1))
-            });
-        self.archive.trim(unneeded.min().expect("its own progress counts"));
+        let end_of = |done: &Watermark| {
+            done.open.iter().find(|it| !is_stuck(it)).map_or(done.through, |open| open.back(1))
+        };
+        let all = context.sibling_reports.progress(context.now, tuning).chain([&own]);
+        let used = all.map(end_of).min().expect("its own progress counts");
+        let stored = end_of(&self.released);
+        self.archive.note_progress(used, stored, context);
     }
 
     /// The sibling to ask for an input of this epoch, which its usual sources have dropped.

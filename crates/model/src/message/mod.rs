@@ -6,6 +6,7 @@ mod gates;
 mod health;
 pub mod preview;
 mod recon;
+mod refetch;
 mod sibling;
 mod watermark;
 
@@ -17,6 +18,7 @@ pub use digests::{Digests, OutputDigest};
 pub use gates::{Ask, Class, Flow, GateId, Grant, Hot, Pace};
 pub use health::{Claim, DiskState, HealthIssue, Payer, ReceiptUse, StuckLocks};
 pub use recon::{LeaseStep, ReconCall, ReconQuery, TagLease, Trip};
+pub use refetch::{Errand, Errands, Fragment, Offered, Refetch, Resent, Want};
 use serde::{Deserialize, Serialize};
 pub use sibling::{Retired, RetiredLog, Rows, Sibling};
 pub use watermark::Watermark;
@@ -58,6 +60,8 @@ pub enum Message {
     Relay { from: NodeId, to: NodeId, via: Zone, body: Box<Relayed> },
     /// Between the drivers of a secure cluster. No core sees it.
     Tokens(Tokens),
+    /// Between replicas, about row sets that have not come by themselves.
+    Errands(Errands),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -467,12 +471,6 @@ pub enum Up {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Relayed {
-    /// `wanted` is ascending.
-    WantRowSets {
-        wanted: Vec<LoanId>,
-        want: Want,
-    },
-    RowSets(Resent),
     ReconQuery(ReconQuery),
     /// A sequencer has seen the receiver differ from a sibling in a result or a row set.
     Suspect,
@@ -519,46 +517,6 @@ pub enum SeedPart {
     /// All but the modules' code, as of some later epoch than this.
     After(Epoch),
     Build(crate::Digest),
-}
-
-/// How much a replica wants of the row sets that it names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Want {
-    /// A few small ones, and offers of the others.
-    Probe,
-    /// All of them, or of a large one the fragment at this offset.
-    From(u64),
-}
-
-/// The reply to [`Relayed::WantRowSets`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Resent {
-    /// As in a [`RowSetRun`].
-    #[serde(with = "codec::shared")]
-    pub row_sets: Bytes,
-    pub offers: Vec<Offered>,
-    pub fragment: Option<Fragment>,
-    /// One of those wanted that has been dropped, and the watermark that allowed it.
-    pub gone: Option<(LoanId, Watermark)>,
-}
-
-/// A row set that can be asked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Offered {
-    pub id: LoanId,
-    /// Its size, for which the receiver must have room.
-    pub bytes: u64,
-    /// Set if it comes in fragments, so that those from replicas that disagree are never joined.
-    pub fingerprint: Option<u64>,
-}
-
-/// Some of the bytes of a large row set.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fragment {
-    pub of: Offered,
-    pub offset: u64,
-    #[serde(with = "codec::shared")]
-    pub bytes: Bytes,
 }
 
 impl<'a> RowSetRun<'a> {
@@ -619,4 +577,4 @@ macro_rules! wrap {
         }
     )*};
 }
-wrap!(Order, Down, Up, Sibling, RowSets);
+wrap!(Order, Down, Up, Sibling, RowSets, Errands);

@@ -71,6 +71,8 @@ pub enum Sibling {
         done: Watermark,
         archived_after: Option<Epoch>,
         is_serving: bool,
+        /// Whether callers wait for the sender.
+        is_active: bool,
     },
     WantSlices {
         after: Epoch,

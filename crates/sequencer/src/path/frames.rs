@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use lockstep_model::{
     HashMap, NodeId, Time, codec,
-    message::{Leg, Message, RowSetRun, RowSets},
+    message::{Errand, Errands, Leg, Message, RowSetRun, RowSets},
     tuning::PathTuning,
 };
 
@@ -41,6 +41,7 @@ struct Held {
     messages: Vec<Message>,
     /// By leg: the encoded runs that are being joined into a message.
     runs: [Vec<u8>; 2],
+    errands: Vec<u8>,
     due: Option<Time>,
     /// Whether a phase is complete, so that the frame leaves now and outside the budget.
     is_complete: bool,
@@ -57,6 +58,12 @@ impl Held {
         let encoded = std::mem::take(&mut self.runs[leg as usize]);
         if !encoded.is_empty() {
             self.messages.push(RowSets { leg, encoded: encoded.into() }.into());
+        }
+    }
+
+    fn close_errands(&mut self) {
+        if !self.errands.is_empty() {
+            self.messages.push(Errands(std::mem::take(&mut self.errands).into()).into());
         }
     }
 }
@@ -83,6 +90,18 @@ impl Frames {
         runs.reserve(USUAL_RUNS_BYTES.saturating_sub(runs.len()));
         codec::append(runs, &run);
         held.urge(urgency);
+    }
+
+    /// A busy sequencer spends no frame on errands, unless they fill a message.
+    pub fn hold_errand(&mut self, to: NodeId, errand: Errand, now: Time, tuning: &PathTuning) {
+        let is_busy = self.is_busy(now, tuning);
+        let held = self.held.entry(to).or_default();
+        codec::append(&mut held.errands, &errand);
+        let is_full = held.errands.len() > tuning.max_joined_bytes;
+        if is_full {
+            held.close_errands();
+        }
+        held.urge(if is_busy && !is_full { Urgency::Rides } else { Urgency::By(now) });
     }
 
     /// Sends what is held for this peer, because all of a phase is there.
@@ -150,6 +169,7 @@ impl Frames {
         self.counts[0] += u32::from(self.last_frame_at.insert(to, now) != Some(now));
         if let Some(mut held) = self.held.remove(&to) {
             [Leg::Returns, Leg::Loans].into_iter().for_each(|leg| held.close_runs(leg));
+            held.close_errands();
             messages.extend(held.messages.into_iter().map(|message| (to, message)));
         }
     }

@@ -125,15 +125,13 @@ impl Sequencer {
                 {
                     self.dispatcher.expect_reads(to, false, context);
                 }
-                let hop = match to {
-                    NodeId::Replica(partition, _)
-                        if context.placement.dispatcher_of(partition) != context.lane =>
-                    {
-                        NodeId::Sequencer(context.placement.dispatcher_of(partition), via)
-                    }
-                    _ => to,
-                };
-                context.hold(context.next_hop(from, hop), message, Urgency::By(now));
+                context.hold(context.hop_towards(from, to, via), message, Urgency::By(now));
+            }
+            (Message::Errands(errands), _) => {
+                for errand in errands.iter() {
+                    let hop = context.hop_towards(from, errand.to, errand.via);
+                    context.frames.hold_errand(hop, errand, now, &context.tuning.path);
+                }
             }
             (Message::Order(_) | Message::Up(_) | Message::Down(_) | Message::Sibling(_), _) => {}
             (

@@ -111,7 +111,7 @@ impl Core {
 
 fn sequencer_price(message: &Message, bytes: usize) -> f64 {
     let per_kb = match message {
-        Message::RowSets(_) => 4.0,
+        Message::RowSets(_) | Message::Errands(_) => 4.0,
         Message::ExecResults { .. } => 8.0,
         _ => 0.5,
     };

@@ -7,13 +7,14 @@ use lockstep_model::Counters;
 use crate::{cores::Core, world::World};
 
 pub const STEP_US: f64 = 500e3;
-const EVENTS: [&str; 8] = [
+const EVENTS: [&str; 9] = [
     "throttled",
     "row_sets_wanted",
+    "errand_relayed",
     "parts_pulled",
     "hedged",
     "dispatcher_changed",
-    "archive_replayed",
+    "archive",
     "source_changed",
     "transfer",
 ];

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use enum_map::EnumMap;
 use lockstep_model::{
-    Event, LaneId, NodeId, Settings, Topology,
+    Event, LaneId, NodeId, Settings, Topology, Zone,
     txn::{Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
-use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, World};
+use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, Slowness, World};
 
 const PLAYERS: u32 = 100_000;
 
@@ -192,4 +192,44 @@ fn a_machine_that_restarts_catches_up_without_sending_its_old_row_sets_again() {
     let [own, siblings] = [zone, zone.plus(1)]
         .map(|it| replicas(it).map(|it| traffic[&it].row_set_bytes).sum::<u64>());
     assert!(own < siblings * 3 / 2, "{own} bytes of row sets, against {siblings}");
+}
+
+#[test]
+fn a_zone_that_returns_replays_its_row_sets_without_the_sequencers() {
+    let load = Load { crossing: 0.9, ..EVEN };
+    let mut market = Market::open(MS, load);
+    market.run(SECOND);
+    let zone = Vec::from_iter(load.topology.nodes().filter(|it| it.zone() == Zone(0)));
+    zone.iter().for_each(|&node| market.world.crash(node, 2 * SECOND));
+    market.run(2 * SECOND - MS);
+    market.open.clear();
+    let relayed = |it: &Market| it.world.tally().counters.get(Event::ErrandRelayed);
+    let before = relayed(&market);
+    market.p99_us(1500 * MS);
+    assert!(zone.iter().filter_map(|&it| market.world.replica_status(it)).all(|it| it.serving));
+    // To ask each lender only once, and be answered, would take 760.
+    assert!(relayed(&market) - before < 40, "{} were relayed", relayed(&market) - before);
+    market.world.settle();
+}
+
+/// All the lane's replicas are as slow, so no sibling can help.
+#[test]
+fn questions_for_a_late_lanes_row_sets_share_their_messages() {
+    let topology = Topology { lanes: 2, partitions: 40 };
+    let (load, lane) = (Load { topology, crossing: 0.9, ..EVEN }, LaneId(1));
+    let mut market = Market::open(MS, load);
+    for (partition, zone) in load.topology.fed_by(lane).flat_map(|it| Zone::ALL.map(|z| (it, z))) {
+        let replica = NodeId::Replica(partition, zone);
+        market.world.slow_down(replica, Slowness::Links(60 * MS), 60 * SECOND);
+    }
+    market.run(500 * MS);
+    let relayed = |it: &Market| it.world.tally().counters.get(Event::ErrandRelayed);
+    let before = relayed(&market);
+    market.world.take_traffic();
+    market.p99_us(SECOND);
+    let traffic = market.world.take_traffic();
+    let messages: u64 = load.topology.sequencers().map(|it| traffic[&it].errand_messages).sum();
+    let errands = relayed(&market) - before;
+    // Each errand passes two sequencers.
+    assert!(errands > 1000 && messages < errands, "{messages} messages for {errands} errands");
 }

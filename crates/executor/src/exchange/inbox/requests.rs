@@ -107,6 +107,11 @@ impl Inbox {
         wanted
     }
 
+    /// Notes that a probe has passed no sequencer, and so need not delay the next ones.
+    pub fn refund_probe(&mut self) {
+        self.probes_paid_at = self.probes_paid_at - self.probe_cost;
+    }
+
     /// Whether an offer has come, or a request has been answered, since requests were last made.
     pub fn may_request(&self) -> bool {
         self.may_request
