@@ -71,6 +71,8 @@ pub struct Inbox {
     /// Probes are paced by a token bucket. Each takes this long to pay for, and all are paid for by then.
     pub probe_cost: Duration,
     probes_paid_at: Time,
+    /// A replay has asked a sibling's archive, and sends no probe until the answer comes, or until this time.
+    pub archive_due: Time,
     awaited: Map<Awaited>,
     here: Map<Box<Holding>>,
     #[expect(clippy::vec_box, reason = "the boxes are what is kept")]

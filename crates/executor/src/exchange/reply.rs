@@ -32,6 +32,12 @@ impl Reply {
         Reply { want, max_bytes, max_unoffered_bytes, fragment_bytes, row_sets, rest }
     }
 
+    /// An archive is asked by one replica, over a link of its own, and would have to be searched again for an offer.
+    pub fn of_archive(want: Want, tuning: &ExecutorTuning) -> Reply {
+        let max_unoffered_bytes = tuning.max_unoffered_archived_bytes;
+        Reply { max_unoffered_bytes, ..Reply::to(want, tuning) }
+    }
+
     /// Adds a row set that travels whole.
     pub fn add(&mut self, id: LoanId, row_set: &[u8]) {
         if row_set.len() <= self.max_bytes.max(self.max_unoffered_bytes) {

@@ -143,7 +143,7 @@ impl Retrieval {
                 Query::SlicesAfter(_) => (0, Want::Probe),
                 Query::RowSets(wanted, want) => (wanted.len(), *want),
             };
-            let (reply, found) = (Reply::to(want, &tuning), vec![false; wanted]);
+            let (reply, found) = (Reply::of_archive(want, &tuning), vec![false; wanted]);
             Search {
                 from,
                 query,

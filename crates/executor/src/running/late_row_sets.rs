@@ -4,6 +4,8 @@
 //! [archive](crate::repair::Archive), in one message that passes no sequencer. Only then does it ask the senders, each of
 //! their replicas and each path in turn, as an active replica does at once. All that a turn asks or answers through
 //! its dispatcher leaves as one message.
+//!
+//! An archive may have to read its disk. So a replay has one probe open there, and admits no further window meanwhile.
 
 use std::collections::BTreeMap;
 
@@ -32,7 +34,7 @@ impl Running {
         let is_fetching = inbox.has_deferred() || (is_replaying && !self.scheduler.can_queue());
         let is_starved = !self.scheduler.has_ready()
             && (inbox.has_news() || (is_fetching && oldest_open > self.oldest_open_when_asked));
-        let has_filled = self.replay_window.take_filled();
+        let has_filled = now >= inbox.archive_due && self.replay_window.take_filled();
         if now < self.next_watch && !is_starved && !has_filled && !inbox.may_request() {
             return;
         }
@@ -53,7 +55,11 @@ impl Running {
                 messages.entry((route, ask.want(), alone)).or_default().push(id);
             }
             if !is_relayed && ask.want() == Want::Probe {
-                self.scheduler.exchange_mut().inbox.refund_probe();
+                let inbox = &mut self.scheduler.exchange_mut().inbox;
+                inbox.refund_probe();
+                if is_replaying {
+                    inbox.archive_due = now + context.tuning.pull.archived_slices.timeout;
+                }
             }
         }
         for (((to, via), want, _), mut wanted) in messages {
@@ -101,7 +107,10 @@ impl Running {
                     .counters
                     .add(Event::ArchiveReplayed, usize::from(is_sibling && self.is_left_behind()));
                 self.scheduler.receive_reply(reply, (from, via), context.now);
-                let inbox = &self.scheduler.exchange().inbox;
+                let inbox = &mut self.scheduler.exchange_mut().inbox;
+                if is_sibling {
+                    inbox.archive_due = context.now;
+                }
                 match gone.filter(|&(id, _)| inbox.awaits(id)) {
                     // The sibling may yet get a row set that its sender still keeps.
                     Some((id, _)) if is_sibling && !self.released.covers(id.epoch) => {}

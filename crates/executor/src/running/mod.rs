@@ -424,7 +424,9 @@ impl Running {
     }
 
     fn window_holds(&mut self, window: (usize, Duration), now: Time) -> bool {
-        let is_working = self.scheduler.has_short_ready() || self.scheduler.is_loading();
+        let is_working = self.scheduler.has_short_ready()
+            || self.scheduler.is_loading()
+            || now < self.scheduler.exchange().inbox.archive_due;
         self.replay_window.holds(self.scheduler.unfinished(), is_working, window, now)
     }
 

@@ -23,7 +23,7 @@ pub struct PullTuning {
     pub rewind_interval: Duration,
     /// A replica renews its subscription this often, even when it has nothing to acknowledge.
     pub subscription_keep_alive: Duration,
-    /// A replica's requests for slices from a sibling's archive. A reply is the size of a fragment.
+    /// A replica's requests for slices, and a replay's for row sets, from a sibling's archive. A reply is the size of a fragment.
     pub archived_slices: PullTimers,
     /// The requests of a state transfer, and those for a damaged store's rows. A reply waits for a disk.
     pub state: PullTimers,

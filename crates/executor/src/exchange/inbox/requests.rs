@@ -197,7 +197,7 @@ impl Inbox {
         } else if now - self.oldest_open.1 > self.timers.max_timeout {
             self.came_late.clear();
         }
-        if self.probes_paid_at > now + self.timers.timeout {
+        if self.probes_paid_at > now + self.timers.timeout || now < self.archive_due {
             return;
         }
         let may_be_lost = |id: &LoanId, awaited: &Awaited| {
