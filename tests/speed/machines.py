@@ -46,10 +46,12 @@ class Machine:
 
         # A replica keeps all its files open, and an archive's have no other name.
         disk_bytes, spare_bytes = 0, (memory_bytes or 0) - resident_bytes
-        links = list(process.glob("fd/*"))
+        links, seen = list(process.glob("fd/*")), set[int]()
         for link in random.sample(links, len(links)):
             with contextlib.suppress(FileNotFoundError):
-                if link.readlink().is_relative_to(self.folder) and link.is_file():
+                is_own = link.readlink().is_relative_to(self.folder) and link.is_file()
+                if is_own and (inode := link.stat().st_ino) not in seen:  # It may be open twice.
+                    seen.add(inode)
                     disk_bytes += link.stat().st_blocks * 512
                     spare_bytes -= keep_cached(link, spare_bytes) if memory_bytes else 0
         self.peak_disk_bytes = max(self.peak_disk_bytes, disk_bytes)

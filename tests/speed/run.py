@@ -96,19 +96,11 @@ def real_size(scale: float) -> dict[str, Load]:
     disk, serves = {"disk GB": 20 * scale}, {"serves s": 60 * scale}
     # The load goes on for longer than a replica may take to serve.
     recovery = round(150 * scale)
-    # Four partitions of a quarter of the size take the same disk.
-    quarter_mb, cores = max(memory_mb // 4, 512), ",".join(map(str, range(16, 28)))
-    quarters = (
-        f"--partitions 4 --lanes 1 --server-cpus 0-7 --client-cpus 8-15 --replica-cores {cores}"
-        f" --replica-memory-mb {quarter_mb} --up=--memory-mb={quarter_mb}"
-    )
-    remote_drop = f"{many} --rate 8000 --drop-rate 60000 --drop-bots 0.3 --drop-remote"
     return {
         "large-items": Load(cluster, large, disk | {"busy %": 60}, seconds),
         "many-items": Load(cluster, many, disk | {"busy %": 60}, seconds),
         "many-items-recorded": Load(cluster + RECORDED, many, {"busy %": 20}, seconds),
-        # In a fleet, hardly any buyer lives on the drop's host. In `one-core-drop`, all do.
-        "drop-host": Load(quarters, remote_drop, {"busy %": 70, "replica GiB": quarter_mb / 1024}),
+        # All its buyers live on the host. In a fleet hardly any does: see drop_host.py.
         "one-core-drop": Load(cluster, f"{large} --drop-rate 60000", disk | {"busy %": 70}),
         "behind": Load(
             f"{cluster} --fault 1:kill:rep-0-2:{outage}", large, disk | serves, outage + recovery

@@ -17,6 +17,7 @@ import sys
 import tempfile
 import time
 from contextlib import ExitStack
+from itertools import product
 from math import ceil
 from pathlib import Path
 from statistics import median
@@ -40,19 +41,30 @@ class Cluster:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.machines: dict[str, machines.Machine] = {}
 
-    def fill(self) -> None:
-        """Builds one store. The others are hard links to its files, which never change."""
-        plan = f"plan --partitions 1 --lanes 1 --port {PORT} --replicas beside --out".split()
+    def fill(self, partitions: int, *flags: str) -> None:
+        """Builds one zone's stores. The others are hard links to their files."""
+        plan = [
+            "plan",
+            *flags,
+            *f"--partitions {partitions} --port {PORT} --replicas beside --out".split(),
+        ]
         hosts, file = [f"127.0.0.{zone + 1}" for zone in range(3)], self.folder / "cluster.toml"
         subprocess.run([self.program, *plan, file, *hosts], check=True, capture_output=True)
         unpinned, fill = file.read_text(), self.program.parent / "examples/fill"
         for host in hosts:
             file.write_text(unpinned)
             data = self.data if host == hosts[0] else ["--players", "2", "--items", "1"]
-            subprocess.run([fill, "--dir", self.folder, "--host", host, *data], check=True)
-        link(self.folder / "rep-0-0/data", self.folder / "first")
-        for zone in (1, 2):
-            link(self.folder / "first", self.folder / f"rep-0-{zone}/data")
+            words = [str(it) for it in (fill, "--dir", self.folder, "--host", host, *data)]
+            subprocess.run(words, check=True, stdout=subprocess.DEVNULL)
+        for name, zone in product(range(partitions), (1, 2)):
+            link(self.folder / f"rep-{name}-0/data", self.folder / f"rep-{name}-{zone}/data")
+
+    def bench(self, *load: str) -> "subprocess.Popen[bytes]":
+        """Returns once it is measuring."""
+        words = ["bench", "--json", "--sample-data", *ENDPOINT, *self.data, *load]
+        bench = self.spawn(REST, *words, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        assert bench.stderr and any(line.startswith(b"measuring") for line in bench.stderr)
+        return bench
 
     def spawn(self, cores: object, *words: object, **options: Any) -> "subprocess.Popen[Any]":
         command = map(str, ["taskset", "-c", cores, self.program, *words])
@@ -119,7 +131,8 @@ def main() -> None:
         limit_links(options.link_mb)
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
         cluster = Cluster(options.program.resolve(), Path(folder), options.players, stack)
-        cluster.fill()
+        cluster.fill(1, "--lanes=1")
+        link(cluster.folder / "rep-0-0/data", cluster.folder / "first")
         if options.logs:
             logs = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.logs)))
             for name in NAMES[:3]:
@@ -130,9 +143,7 @@ def main() -> None:
             cluster.start(name)
         assert all(cluster.await_status(name, None, 120) for name in NAMES)
         load = f"--rate 2000 --warmup 10 --seconds {CALM_S + options.seconds * len(cases)}".split()
-        words = ["bench", "--json", "--sample-data", *ENDPOINT, *cluster.data, *load]
-        bench = cluster.spawn(REST, *words, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-        assert bench.stderr and any(line.startswith(b"measuring") for line in bench.stderr)
+        bench = cluster.bench(*load)
         zero, spans = time.monotonic(), []
         for number, case in enumerate(cases):
             first = CALM_S + number * options.seconds
