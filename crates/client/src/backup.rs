@@ -96,7 +96,7 @@ impl Client {
         founding.map_err(|_| BackupError::Unavailable("the replica knows no founding".into()))
     }
 
-    /// It pauses one replica for about one trip of a loan, and the first that is asked is that of `zone`.
+    /// The first replica that is asked is that of `zone`.
     pub async fn snapshot(
         &self,
         partition: PartitionId,

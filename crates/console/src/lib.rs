@@ -21,7 +21,7 @@ pub use contention::ContendedSet;
 pub use groups::{Group, Member, State, counter};
 pub use history::HISTORY;
 pub use moves::Move;
-pub use overview::{Health, Overview};
+pub use overview::{Health, Overview, ReceiptRoom};
 pub use page::page;
 pub use registrars::Registrars;
 pub use watch::Watch;

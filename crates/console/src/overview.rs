@@ -52,6 +52,8 @@ pub struct Overview {
     pub hashes: Hashes,
     /// `None` while there is none.
     pub backup: Option<Backup>,
+    /// `None` while the receipts of chosen ids would never fill a disk.
+    pub receipt_room: Option<ReceiptRoom>,
     pub moves: Vec<Move>,
     pub epoch_log: Group,
     pub lanes: Vec<Group>,
@@ -81,6 +83,13 @@ pub struct Hashes {
     pub differing: BTreeSet<u32>,
     /// Those that have differed since their replicas started, but no longer do.
     pub repaired: BTreeSet<u32>,
+}
+
+/// The replica whose disk the receipts will fill first, at the pace of the last day or two.
+#[derive(Debug, Serialize)]
+pub struct ReceiptRoom {
+    pub days: f64,
+    pub replica: String,
 }
 
 /// One thing said, however many nodes say it.
@@ -136,6 +145,7 @@ impl Overview {
                 .collect(),
             hashes: hashes(&partitions),
             backup: Backup::of(partitions.iter()),
+            receipt_room: receipt_room(reports),
             moves: moves(&statuses),
             epoch_log: Group::of(Kind::EpochLog, 0, &seated),
             lanes: groups(Kind::Lane, &lanes),
@@ -260,6 +270,13 @@ fn refilling(siblings: &[&NodeReport]) -> Vec<String> {
     };
     let refilling = lacking.filter(|it| it.status.as_ref().is_ok_and(may_fill));
     refilling.map(|it| it.node.name.clone()).collect()
+}
+
+fn receipt_room(reports: &[NodeReport]) -> Option<ReceiptRoom> {
+    let hours =
+        |it: &NodeReport| it.status.as_ref().ok()?.counters.get("receipt_room_hours").copied();
+    let (hours, name) = reports.iter().filter_map(|it| Some((hours(it)?, &it.node.name))).min()?;
+    Some(ReceiptRoom { days: hours as f64 / 24.0, replica: name.clone() })
 }
 
 fn is_short_of_disk(status: &NodeStatus) -> bool {

@@ -92,6 +92,7 @@ pub(crate) enum Work {
         checkpoint: Box<Checkpoint>,
         /// Whether a snapshot of the store is wanted, once that holds the checkpoint.
         is_viewed: bool,
+        is_overdue: bool,
     },
     /// The store's room, between two checkpoints or during a slow one.
     Measure {
@@ -217,6 +218,11 @@ impl Job {
         }
     }
 
+    /// Whether it must not yield the processor after all, since the replica has had none to spare.
+    pub fn is_overdue(&self) -> bool {
+        matches!(self.0, Work::Checkpoint { is_overdue: true, .. })
+    }
+
     pub fn run(self, store: &Arc<dyn StateStore>) -> Result<Done, Fault> {
         let hash_key = &self.1;
         let scrub =
@@ -269,7 +275,7 @@ impl Job {
             Work::ScanReceipts(from) => {
                 Product::ReceiptsScanned(receipts::scan_ids(&*store.clone().snapshot(), &from)?)
             }
-            Work::Checkpoint { checkpoint, is_viewed } => {
+            Work::Checkpoint { checkpoint, is_viewed, .. } => {
                 let checkpoint_number = checkpoint.checkpoint_number;
                 let (watermark, receipts) = checkpoint.store(&**store, hash_key)?;
                 Product::Checkpointed {

@@ -109,6 +109,8 @@ pub struct Status {
     /// The receipts of chosen ids in the stored checkpoint, and about what they take on disk.
     pub receipts: u64,
     pub receipt_bytes: u64,
+    /// For how long the disk has room for more, unless it always will at their present pace.
+    pub receipts_fit_for: Option<std::time::Duration>,
     /// The most that any tenant has used of its quota of records. At 100 its requests are refused.
     pub record_quota_percent: u64,
     /// Loans and returns kept for other partitions to replay.

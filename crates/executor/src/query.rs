@@ -127,6 +127,8 @@ pub struct Standing {
     pub is_serving: bool,
     /// Whether writes need the room that snapshots keep.
     pub is_pinned: bool,
+    /// Whether merges have yet to give writes most of the room that they can.
+    pub is_making_room: bool,
     /// Whether a dispatcher is feeding it, and so vouches for its history.
     pub is_in_touch: bool,
     pub hosts: crate::changes::Hosts,
@@ -157,6 +159,8 @@ pub struct SnapshotPage {
     pub cursor: Bytes,
     /// Set in a page of slots.
     pub section: Option<Section>,
+    /// The slot within which the next page goes on, if that page has rows.
+    pub open_slot: Option<Slot>,
 }
 
 /// What a page of slots holds. They come in this order.
@@ -182,9 +186,9 @@ pub enum Unanswered {
     Gap(Range<Position>),
     #[error("the change log cannot be read: {0}")]
     Unreadable(String),
-    #[error("a snapshot would pause the partition's only serving replica: try again later")]
-    NoSibling,
-    #[error("the replica's transactions wait for another partition: try again later")]
+    #[error(
+        "the replica's transactions wait for another partition, or write too much: try again later"
+    )]
     Unsettled,
     #[error(
         "there is no such snapshot, its lease has ended, or writes needed its room on the disk: open another"

@@ -487,6 +487,7 @@ impl Replica {
                 status.record_bytes = state.records.bytes() as u64;
                 let receipts = state.records.receipts.totals();
                 (status.receipts, status.receipt_bytes) = (receipts.count, receipts.bytes);
+                status.receipts_fit_for = running.receipts_fit_for(&self.context);
                 let quota_use = state.records.quota_use(&self.context.record_shares);
                 let percent = quota_use.map(|(_, percent)| percent as u64).max().unwrap_or(0);
                 status.record_quota_percent = percent;

@@ -252,6 +252,7 @@ fn run_core(
                 reply.send(answer);
             }
         }
+        loads.run(effects.jobs.extract_if(.., |it| it.is_overdue()).collect());
         let mut take =
             |urgency| effects.jobs.extract_if(.., |it| it.urgency() == urgency).collect();
         loads.run(take(Urgency::Load));
@@ -341,5 +342,7 @@ fn report(mut status: Status, tables: &TableStore, damage: &Damage) -> Report {
         ..Report::default()
     };
     report.sizes.extend(status.disk_room_bytes.map(|bytes| ("disk_room_bytes", bytes)));
+    let hours = status.receipts_fit_for.map(|it| it.as_secs() / 3600);
+    report.sizes.extend(hours.map(|hours| ("receipt_room_hours", hours)));
     report
 }

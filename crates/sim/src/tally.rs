@@ -61,6 +61,8 @@ pub enum Seen {
     ChangeGapReported,
     RestoreChecked,
     RestoredPastGap,
+    /// One of its bases had been taken from several snapshots.
+    RestoredFromParts,
     /// What the backup had vouched for was restored later, or a check reported that it had been lost.
     ClaimRestored,
     LossReported,

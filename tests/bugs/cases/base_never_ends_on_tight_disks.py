@@ -3,7 +3,9 @@
 Each replica has 80 MB of rows on a volume of 256 MiB. They are
 overwritten at 4 MB a second, and the bucket takes 7. With CONTROL=1 the volumes are larger.
 With CASE=writes it also demands that no write fails. So does CASE=slower, where the bucket takes
-2 MB a second, and CASE=fuller, where it takes 0.9 and the volumes have 184 MiB. It needs `unshare`.
+2 MB a second, and CASE=fuller, where it takes 0.9 and the volumes have 184 MiB. CASE=parts has
+those volumes and as long a base, but rows that compress, so the bucket keeps up with the changes.
+That base must then pass a check. It needs `unshare`.
 """
 
 import atexit
@@ -20,7 +22,9 @@ from volumes import Volumes
 
 PLAYERS, MB_PER_SECOND = 800, 4
 CASE = os.environ.get("CASE")
-BUCKET_RATE, MIB = {"slower": (2e6, 256), "fuller": (0.9e6, 184)}.get(CASE, (7e6, 256))
+BUCKET_RATE, MIB = {"slower": (2e6, 256), "fuller": (0.9e6, 184), "parts": (0.9e6, 184)}.get(
+    CASE, (7e6, 256)
+)
 
 
 class Slow(Bucket):
@@ -28,14 +32,21 @@ class Slow(Bucket):
 
     def around(self, method, key, perform):
         answer = perform()
-        if method == "PUT":
+        if method == "PUT" and CASE == "parts":
+            if "/pages/" in key:
+                with self.link:
+                    time.sleep(1.8)
+        elif method == "PUT":
             with self.link:
                 time.sleep(len(self.objects.get(key, b"")) / BUCKET_RATE)
         return answer
 
 
 def save(player):
-    rows = [{"key": f"{{p{player}}}/{n}", "put": noise(10_000)} for n in range(10)]
+    def value():
+        return noise(20).ljust(10_000, ".") if CASE == "parts" else noise(10_000)
+
+    rows = [{"key": f"{{p{player}}}/{n}", "put": value()} for n in range(10)]
     return word(cluster.update(rows))
 
 
@@ -56,8 +67,10 @@ while not has_base() and time.time() < began + 100:
     due = max(due + 0.1 / MB_PER_SECOND, time.time() - 0.1)
     answers[save(random.randrange(PLAYERS))] += 1
 closed = sum(cluster.log(it).count("closing all snapshots") for it in cluster.replicas)
+check = [BINARY, "backup", "--check", "s3://backups/shop"]
+is_sound = CASE != "parts" or until(lambda: subprocess.run(check).returncode == 0, 20)
 conclude(
-    not has_base() or (CASE and set(answers) != {"committed"}),
+    not has_base() or not is_sound or (CASE and set(answers) != {"committed"}),
     f"there is a base: {has_base()}, after {time.time() - began:.0f} s. "
     f"Snapshots were closed {closed} times, and writes got {dict(answers)}",
 )

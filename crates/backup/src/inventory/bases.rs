@@ -21,10 +21,19 @@ use crate::{
 };
 
 pub struct Base {
+    /// Of its first snapshot, as its shape is. It needs the changes since then.
     pub name: BaseName,
     pub manifest: Manifest,
+    /// Of its last snapshot, as its catalog and its records are. It serves for no earlier epoch.
+    pub(crate) epoch: Epoch,
     pub(crate) head: SnapshotHead,
+    /// The partition's, at that epoch.
+    pub(crate) rows_hash: StateHash,
     pub(crate) shape: Arc<Shape>,
+    /// The epochs of the earlier snapshots, each with the slot at which its rows end.
+    parts: Vec<(Epoch, Slot)>,
+    /// The slots that the partition gave up while the base was being taken.
+    lost: BTreeSet<Slot>,
     pub(crate) hash_key: HashKey,
     /// Of the slots that it owns.
     pub(crate) slot_hashes: BTreeMap<Slot, StateHash>,
@@ -57,11 +66,17 @@ impl Inventory {
     pub(super) async fn bases_for(&mut self, epoch: Epoch) -> Result<BaseSet> {
         let mut set = BaseSet::new();
         for name in self.bases.clone().into_iter().rev().filter(|name| name.epoch <= epoch) {
-            if self.open(name).await?.is_some_and(|base| set.add(&base)) {
+            if self.open(name).await?.is_some_and(|base| base.epoch <= epoch && set.add(&base)) {
                 break;
             }
         }
         Ok(set)
+    }
+
+    /// Those that have been opened, and were being taken in this epoch.
+    pub(crate) fn bases_across(&self, epoch: Epoch) -> impl Iterator<Item = BaseName> {
+        let opened = self.opened.values().flatten();
+        opened.filter(move |it| (it.name.epoch..it.epoch).contains(&epoch)).map(|it| it.name)
     }
 
     /// That of the newest base in these epochs that has been found to have one.
@@ -95,6 +110,11 @@ impl BaseSet {
         self.bases.iter().map(|base| base.name.epoch).min().filter(|_| is_complete)
     }
 
+    /// The first epoch for which all its bases serve.
+    pub fn start(&self) -> Epoch {
+        self.bases.iter().map(|base| base.epoch).max().unwrap_or_default()
+    }
+
     /// The partitions that hold what it lacks, under a shape.
     pub fn lacking_partitions(&self, shape: Option<&Arc<Shape>>) -> BTreeSet<PartitionId> {
         let owners = self.lacking.iter().filter_map(|&slot| shape?.owner(slot));
@@ -116,17 +136,48 @@ impl Base {
     }
 
     fn of(name: BaseName, manifest: Manifest) -> Result<Base> {
-        let mut head: SnapshotHead = unpack(&manifest.head)?;
-        let shape =
-            head.config.as_mut().and_then(|it| it.shape.take()).context("it has no slot map")?;
+        let (mut head, mut slot_hashes): (SnapshotHead, _) =
+            (unpack(&manifest.head)?, BTreeMap::new());
         let hash_key =
             HashKey::of_reader(head.hash_key[..].try_into().context("it has no hash key")?);
-        let mut slot_hashes = BTreeMap::new();
-        for stated in std::mem::take(&mut head.slot_hashes) {
-            slot_hashes.insert(Slot(stated.slot.try_into()?), hash_from(&stated.hash)?);
+        let (mut shapes, mut parts, mut start) = (Vec::new(), Vec::new(), Slot(0));
+        for part in &manifest.earlier_parts {
+            let (mut head, end): (SnapshotHead, _) =
+                (unpack(&part.head)?, Slot(part.end_slot.try_into()?));
+            let (shape, hashes) = take_slots(&mut head, name.partition)?;
+            slot_hashes.extend(hashes.into_iter().filter(|it| (start..end).contains(&it.0)));
+            shapes.push(shape);
+            parts.push((Epoch(head.epoch), end));
+            start = end;
         }
-        slot_hashes.retain(|&slot, _| shape.owner(slot) == Some(name.partition));
-        Ok(Base { name, manifest, head, shape: shape.into(), hash_key, slot_hashes })
+        let (shape, mut hashes) = take_slots(&mut head, name.partition)?;
+        let (epoch, rows_hash) = (Epoch(head.epoch), hashes.values().copied().sum());
+        slot_hashes.append(&mut hashes.split_off(&start));
+        shapes.push(shape);
+        let (shape, is_owner) =
+            (shapes.remove(0), |it: &Shape, slot| it.owner(slot) == Some(name.partition));
+        let is_lost =
+            |&slot: &Slot| shapes.iter().any(|it| !is_owner(it, slot)) && is_owner(&shape, slot);
+        let lost = Slot::all().filter(is_lost).collect();
+        let shape = shape.into();
+        Ok(Base {
+            name,
+            manifest,
+            epoch,
+            head,
+            rows_hash,
+            shape,
+            parts,
+            lost,
+            hash_key,
+            slot_hashes,
+        })
+    }
+
+    /// That of the slot's rows.
+    pub(crate) fn epoch_of(&self, slot: Slot) -> Epoch {
+        let at = self.parts.partition_point(|&(_, end)| end <= slot);
+        self.parts.get(at).map_or(self.epoch, |&(epoch, _)| epoch)
     }
 
     /// Without its code.
@@ -146,7 +197,7 @@ impl Base {
 
     /// Its pages may also have rows of a slot that is being moved, which do not count.
     fn owns(&self, slot: Slot) -> bool {
-        self.shape.owner(slot) == Some(self.name.partition)
+        self.shape.owner(slot) == Some(self.name.partition) && !self.lost.contains(&slot)
     }
 
     pub(crate) fn section_pages(&self, section: Section) -> Range<u32> {
@@ -165,4 +216,19 @@ impl Base {
     pub(crate) fn page_names(&self) -> impl Iterator<Item = String> {
         (0..self.build_pages().end).map(|number| self.name.page(number))
     }
+}
+
+/// Takes the slot map out of a head, and the hashes of the slots that the partition owns.
+fn take_slots(
+    head: &mut SnapshotHead,
+    partition: PartitionId,
+) -> Result<(Shape, BTreeMap<Slot, StateHash>)> {
+    let shape =
+        head.config.as_mut().and_then(|it| it.shape.take()).context("it has no slot map")?;
+    let mut hashes = BTreeMap::new();
+    for stated in std::mem::take(&mut head.slot_hashes) {
+        hashes.insert(Slot(stated.slot.try_into()?), hash_from(&stated.hash)?);
+    }
+    hashes.retain(|&slot, _| shape.owner(slot) == Some(partition));
+    Ok((shape, hashes))
 }

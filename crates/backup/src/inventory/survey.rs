@@ -44,7 +44,9 @@ impl Inventory {
                 next_hole = hole.map_or(NEVER, |hole| hole.epochs.start.max(after));
                 set = BaseSet::new();
             }
-            survey.spans.extend(set.add(base).then(|| base.name.epoch..=next_hole.back(1)));
+            if base.epoch < next_hole && set.add(base) {
+                survey.spans.push(set.start()..=next_hole.back(1));
+            }
         }
 
         // The same, as it will be once all partitions have uploaded what they can.

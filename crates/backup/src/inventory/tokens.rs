@@ -20,11 +20,15 @@ impl Inventory {
     /// It also looks where nothing can be restored: across gaps and losses, and beyond the other partitions' uploads.
     pub async fn last_tokens(&mut self, mut after: Epoch) -> Result<LastTokens> {
         let mut last = LastTokens::default();
-        let bases = self.bases.iter().filter(|it| it.partition == FIRST && it.epoch > after);
+        let bases = self.bases.iter().filter(|it| it.partition == FIRST);
         for name in Vec::from_iter(bases.rev().copied()) {
-            let Some(base) = self.open(name).await? else {
-                last.flaw = self.flaws.get(&name.manifest()).cloned();
-                continue;
+            let base = match self.open(name).await? {
+                Some(base) if base.epoch > after => base,
+                _ if name.epoch <= after => break,
+                _ => {
+                    last.flaw = self.flaws.get(&name.manifest()).cloned();
+                    continue;
+                }
             };
             if let Some(tokens) = base.catalog()?.find(TOKENS.as_bytes(), Position::MAX) {
                 match or_flaw(base.code(&self.objects, tokens.info.digest).await)? {
@@ -35,7 +39,7 @@ impl Inventory {
                     }
                 }
             }
-            after = name.epoch;
+            after = base.epoch;
             break;
         }
         let (pieces, holes) = self.follow_log(FIRST, after.next()..NEVER).await?;

@@ -14,7 +14,7 @@ use prost::Message;
 
 use super::Means;
 use crate::{
-    inventory::{Piece, Plan, entries},
+    inventory::{Base, Piece, Plan, entries},
     merge::{Changes, Sorter},
 };
 
@@ -75,7 +75,7 @@ impl Logs {
             anyhow::Ok(logs)
         })?;
         for base in &plan.bases {
-            let (last, hash) = (base.name.epoch, base.slot_hashes.values().copied().sum());
+            let (last, hash) = (base.epoch, base.rows_hash);
             logs.note(base.name.partition, Ends { last, hashed: Some((last, hash)) });
         }
         Ok(logs)
@@ -137,7 +137,7 @@ impl Logs {
                 self.changes.add(entry, |slot| scope.needs(slot, epoch))?;
                 self.add_record(entry, transaction, scope)?;
             }
-            Some(Kind::ModuleChange(_)) if epoch <= scope.plan.catalog_base().name.epoch => {}
+            Some(Kind::ModuleChange(_)) if epoch <= scope.plan.catalog_base().epoch => {}
             Some(Kind::ModuleChange(change)) => {
                 self.module_changes.push(Slot(0), &[], position, &change.encode_to_vec())?
             }
@@ -173,9 +173,11 @@ impl Logs {
                 (&mut self.records, settings.bucket_of(ran_at + settings.record_life()))
             }
         };
-        if !scope.needs(record.slot, record.position.epoch)
-            || (!kind.is_chosen() && time < scope.time)
-        {
+        let is_needed = scope.base_of(record.slot).is_some_and(|base| match kind.is_chosen() {
+            true => base.epoch_of(record.slot) < record.position.epoch,
+            false => base.epoch < record.position.epoch && time >= scope.time,
+        });
+        if !is_needed {
             return Ok(());
         }
         codec::with_encoded(&(&record, time), |it| {
@@ -195,17 +197,21 @@ impl Logs {
         let is_comparable = super::all_slots().zip(&plan.sources).all(|(slot, &source)| {
             let [then, now] =
                 [owned_then, plan.shape()].map(|it| it.owner(slot) == Some(partition));
-            then == now && (!now || plan.bases[source].name.epoch <= epoch)
+            then == now && (!now || plan.bases[source].epoch_of(slot) <= epoch)
         });
         hashed.filter(|_| is_comparable)
     }
 }
 
 impl Scope<'_> {
-    /// Whether the slot is read, and its base is older than the epoch.
-    fn needs(&self, slot: Slot, epoch: Epoch) -> bool {
+    /// Unless the slot is not read.
+    fn base_of(&self, slot: Slot) -> Option<&Base> {
         let slot = usize::from(slot.0);
-        self.is_read.get(slot) == Some(&true)
-            && self.plan.bases[self.plan.sources[slot]].name.epoch < epoch
+        (self.is_read.get(slot) == Some(&true)).then(|| &*self.plan.bases[self.plan.sources[slot]])
+    }
+
+    /// Whether the slot is read, and its base's rows are older than the epoch.
+    fn needs(&self, slot: Slot, epoch: Epoch) -> bool {
+        self.base_of(slot).is_some_and(|base| base.epoch_of(slot) < epoch)
     }
 }

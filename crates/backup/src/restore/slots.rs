@@ -68,7 +68,7 @@ impl<'a> Replay<'a> {
             let reader = &mut readers[plan.sources[usize::from(slot.0)]];
             let (base, is_wanted) = (reader.base, slots.contains(&slot));
             let recorded = self.recorded[&plan.shape().owner(slot).unwrap_or_default()];
-            let epochs = base.name.epoch.next()..=plan.epoch;
+            let epochs = base.epoch_of(slot).next()..=plan.epoch;
             let mut merge = SlotMerge::new(slot, &self.logs.changes, epochs, base.hash_key)?
                 .hashing_also(recorded.map_or(plan.epoch, |(epoch, _)| epoch));
             let mut taken = Ok(());

@@ -5,7 +5,7 @@
 //! it is does five things side by side:
 //!
 //! - `changes` uploads the change log, once a second, after taking `stock`. `gaps` declares what it cannot get.
-//! - `bases` uploads a snapshot whenever a restore needs one, or the last has become too old. `basing` keeps siblings from that meanwhile.
+//! - `bases` uploads the `pages` of a snapshot whenever a restore needs one, or the last has become too old. `basing` keeps siblings from that meanwhile.
 //! - `audit` finds what can be restored, and stores that as a promise. Partition 0 does that for all.
 //! - `scrub` looks for damage, and `prune` deletes what is past the retention. Partition 0 does both for all too.
 //!
@@ -20,6 +20,7 @@ mod basing;
 mod changes;
 mod gaps;
 mod leads;
+mod pages;
 mod prune;
 mod scrub;
 mod stock;
@@ -120,6 +121,8 @@ struct Upload {
     slowest_round: Cell<Duration>,
     /// The longest that a page has taken to arrive after its base had given way.
     slowest_page: Cell<Duration>,
+    /// Whether the changes have had a gap during this replica's last base, or its present one.
+    loses_changes: Cell<bool>,
     /// Whether the audit comes with this partition's turn.
     audits: Cell<bool>,
     /// The number of the last promise that is known, and what the last audit has found.
@@ -145,6 +148,7 @@ pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc
         first_restorable_ms: Cell::default(),
         slowest_page: Cell::default(),
         slowest_round: Cell::default(),
+        loses_changes: Cell::default(),
         audits,
         promise,
         withdrawal,

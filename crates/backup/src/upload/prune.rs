@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lockstep_model::{Epoch, Position};
+use lockstep_model::{Epoch, LogTime, Position};
 use lockstep_portable::Place;
 
 use super::{Job, Upload};
@@ -55,16 +55,26 @@ impl Upload {
         )?;
         let (now, retention) = (self.standing.get().time, Duration::from_secs(retention_s.into()));
         let earlier = Epoch(inventory.promise.as_ref().map_or(0, |promise| promise.horizon));
-        let old = inventory.bases.iter().rfind(|base| {
-            base.time + retention <= now && inventory.dispute.is_none_or(|it| base.epoch < it.0)
-        });
-        let Some(horizon) = old.map(|base| base.epoch).filter(|&epoch| epoch > earlier) else {
+        let dispute = inventory.dispute;
+        let is_old =
+            |epoch, time: LogTime| time + retention <= now && dispute.is_none_or(|it| epoch < it.0);
+        let Some(&old) = inventory.bases.iter().rfind(|it| is_old(it.epoch, it.time)) else {
             return Ok(false);
         };
+        // A base of several snapshots replaces the one before it only from the last of those.
+        let end = inventory
+            .open(old)
+            .await?
+            .map(|it| (it.epoch, LogTime { millis: it.head.log_time_ms }));
+        let horizon = end.filter(|it| is_old(it.0, it.1)).map_or(old.epoch, |it| it.0);
+        if horizon <= earlier {
+            return Ok(false);
+        }
         let Some(plan) = inventory.sound_plan(horizon, sound, || ()).await? else {
             return Ok(false);
         };
-        self.withdrawal.replace(Some((horizon, plan.bases.iter().map(|it| it.name).collect())));
+        let kept = plan.bases.iter().map(|it| it.name).chain(inventory.bases_across(horizon));
+        self.withdrawal.replace(Some((horizon, kept.collect())));
         while self.withdrawal.borrow().is_some() && self.has_turn.get() {
             self.host.sleep(self.setup.tuning.interval / 4).await;
         }

@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 
-use lockstep_console::{Backup, ContendedSet, Group, Health, Member, Move, Overview, State};
+use lockstep_console::{
+    Backup, ContendedSet, Group, Health, Member, Move, Overview, ReceiptRoom, State,
+};
 
 use crate::output::at_most;
 
@@ -44,18 +46,16 @@ pub fn screen(overview: &Overview) -> Vec<String> {
         format!("slow\t{}", few(overview.slow.iter().cloned())),
         format!("hashes\t{}", hashes(overview)),
     ];
+    let usual_lines = lines.len();
     lines.extend(overview.backup.as_ref().map(backup));
+    lines.extend(overview.receipt_room.as_ref().map(receipts));
     if !overview.moves.is_empty() {
         lines.push(format!("moving\t{}", few(overview.moves.iter().map(slot_move))));
     }
     let summary_lines = lines.len();
     for (title, groups, limit) in [
         ("LANE", &overview.lanes, LANE_LINES),
-        (
-            "PARTITION",
-            &overview.partitions,
-            PARTITION_LINES - usize::from(overview.backup.is_some()) - overview.moves.len().min(1),
-        ),
+        ("PARTITION", &overview.partitions, PARTITION_LINES - (summary_lines - usual_lines)),
     ] {
         lines.push(String::new());
         lines.push(format!("{title}\tSURVIVES\tZONE 0\tZONE 1\tZONE 2\tPER SECOND"));
@@ -143,6 +143,13 @@ fn hashes(Overview { hashes, partitions, .. }: &Overview) -> String {
 fn backup(Backup { lag_ms, slowest_partition, failing }: &Backup) -> String {
     let (lag_s, failing) = (*lag_ms as f64 / 1000.0, if *failing { "FAILING, " } else { "" });
     format!("backup\t{failing}{lag_s:.1} s behind, in partition {slowest_partition}")
+}
+
+fn receipts(ReceiptRoom { days, replica }: &ReceiptRoom) -> String {
+    match *days < 1000.0 {
+        true => format!("receipts\troom for {days:.1} more days of chosen ids, on {replica}"),
+        false => "receipts\troom for years of chosen ids".into(),
+    }
 }
 
 fn slot_move(Move { source, target, slots, phase }: &Move) -> String {

@@ -218,6 +218,18 @@ fn a_replica_that_serves_from_a_stalled_or_full_disk_is_not_healthy() {
 }
 
 #[test]
+fn the_disk_that_receipts_will_fill_first_is_shown() {
+    let mut fleet = Fleet::healthy();
+    for (name, hours, shown) in [
+        ("rep-7-1", 90_000, "room for years of chosen ids"),
+        ("rep-5-0", 60, "room for 2.5 more days of chosen ids, on rep-5-0"),
+    ] {
+        fleet.node(name).counters.insert("receipt_room_hours".into(), hours);
+        fleet.shows(&[shown]);
+    }
+}
+
+#[test]
 fn a_change_log_is_waited_for_while_a_sibling_can_refill_it() {
     let mut fleet = Fleet::healthy();
     (0..FLEET.lanes).for_each(|lane| fleet.node(&format!("seq-{lane}-0")).lane_leader = true);

@@ -5,15 +5,17 @@
 //!
 //! - `builder` makes a store that a replica can open.
 //! - `reader` reads a slot of a stored checkpoint, page by page.
-//! - `pages` makes the pages of a snapshot from that, for the API.
+//! - `pages` makes the pages of a snapshot from that and its `late` writes, for the API.
 //!
 //! All keep rows in the order of [`row_order`], so what one gives the other takes.
 
 mod builder;
+mod late;
 mod pages;
 mod reader;
 
 pub use builder::{Beginning, BuildError, Built, StoreBuilder};
+pub use late::LateWrites;
 use lockstep_model::{Slot, tag_of};
 pub use pages::{Snapshot, read_page};
 pub use reader::{SlotRows, read_slot};

@@ -6,8 +6,8 @@
 //! no compaction that could make some. Until then room is *awaited*, and writers wait too.
 //!
 //! No compaction frees what a snapshot reads. Once snapshots have taken most of the room, those of callers give way.
-//! A backup's base keeps its own, and so does a state transfer that advances. Writers then wait: under a steady load
-//! neither would otherwise end.
+//! A backup's base goes on with a new one. A state transfer that advances keeps the tables that it has yet to send.
+//! Writers then wait: under a steady load it would otherwise never end.
 //!
 //! Deletions go on, and live on the store's [`Margin`]. Each leaves a record of its id, even if it deletes nothing. So those
 //! that would leave a receipt end when the margin is thin. The others are rationed once it is gone, and never end for
@@ -112,6 +112,10 @@ impl DiskRoom {
         if is_void && self.bytes > 0 {
             self.next_measurement = Some(now + SLOW_CHECKPOINT);
         }
+    }
+
+    pub fn is_making_room(&self) -> bool {
+        self.bytes < self.lasting_bytes / 2
     }
 
     pub fn max_carried_bytes(&self) -> u64 {

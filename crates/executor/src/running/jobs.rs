@@ -49,6 +49,7 @@ impl Running {
                     .add(Event::CheckpointedMidEpoch, usize::from(!watermark.open.is_empty()));
                 self.scheduler.state_mut().cache.checkpointed(checkpoint_number);
                 self.scheduler.state_mut().records.checkpointed(receipts);
+                self.note_receipts();
                 self.scheduler.arguments_stored();
                 self.scheduler.move_tasks.stored = self.scheduler.move_tasks.taken;
                 self.scheduler.recorder_mut().checkpointed();
@@ -64,7 +65,7 @@ impl Running {
                     if self.inspection.begin(self.watermark.through, context.now) {
                         context.start(Work::Inspect(view.clone()));
                     }
-                    self.lease_snapshot(&view, context);
+                    self.snapshots.stored(view);
                 }
             }
             Product::Measured(measurement) => self.disk_room.measured(measurement, context.now),
@@ -140,12 +141,8 @@ impl Running {
     }
 
     pub(super) fn start_checkpoint(&mut self, context: &mut Context) {
-        // During a pause, an ordinary checkpoint would be in the way of the settled one.
-        let is_settled = self.is_settled();
-        let is_settling = self.snapshots.is_pausing() && !is_settled && self.scheduler.has_room();
         if self.checkpointing
             || self.disk_room.measuring_since.is_some()
-            || is_settling
             || context.now < context.replays_until
         {
             return;
@@ -162,8 +159,11 @@ impl Running {
                 soonest.max(self.next_checkpoint - settings.checkpoint_interval * 3 / 5);
         }
         let wants_scrub = self.wants_scrub();
-        let is_awaited = is_asked || is_settled || self.awaits_checkpoint();
+        let is_for_snapshot = self.snapshots.is_due(context.now) && self.scheduler.can_settle();
+        let is_awaited = is_asked || is_for_snapshot || self.awaits_checkpoint();
         if is_awaited || self.is_checkpoint_due(context) {
+            let last_took = self.last_checkpoint.1 - self.last_checkpoint.0;
+            let is_overdue = is_for_snapshot && last_took > tuning.starved_checkpoint;
             (self.checkpoint_wanted, self.is_checkpoint_awaited) = (false, is_awaited);
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.last_checkpoint = (context.now, context.now);
@@ -171,22 +171,18 @@ impl Running {
             self.charge_checkpoint();
             let has_entries = self.scheduler.recorder().unstored_bytes() > 0;
             context.counters.add(Event::EntriesStored, usize::from(has_entries));
-            if is_settled {
-                self.snapshots.taken(self.scheduler.config(), context);
+            if is_for_snapshot {
+                self.begin_snapshot(context);
             }
             let checkpoint = Box::new(Checkpoint::take(&mut self.scheduler, context.record_shares));
             context.counters.add(Event::ArgumentsStored, checkpoint.stored_arguments());
             // The room that this has made lets more tasks in.
-            if checkpoint.stored_arguments() > 0
-                || is_settled
-                || has_entries
-                || self.scheduler.has_ready()
-            {
+            if checkpoint.stored_arguments() > 0 || has_entries || self.scheduler.has_ready() {
                 context.wake_by(context.now);
             }
             self.donor.checkpoint_taken();
-            self.vouching
-                .hold(Work::Checkpoint { checkpoint, is_viewed: wants_scrub || is_settled });
+            let is_viewed = wants_scrub || is_for_snapshot;
+            self.vouching.hold(Work::Checkpoint { checkpoint, is_viewed, is_overdue });
         }
         context.wake_by(self.next_checkpoint);
     }

@@ -25,6 +25,7 @@ mod pace;
 mod pileup;
 mod previews;
 mod readers;
+mod receipt_room;
 mod recon_queries;
 mod replay;
 mod snapshots;
@@ -113,6 +114,7 @@ pub struct Running {
     disk_room: DiskRoom,
     leave: clearing::Leave,
     pub overdrafts: Overdrafts,
+    receipt_growth: receipt_room::ReceiptGrowth,
     has_starved_ready: bool,
     pileup: Pileup,
     held_results: HeldResults,
@@ -210,6 +212,7 @@ impl Running {
             disk_room: DiskRoom::new(measurement, now),
             leave: Default::default(),
             overdrafts: context.memo.overdrafts.clone(),
+            receipt_growth: Default::default(),
             has_starved_ready: false,
             held_results: HeldResults::default(),
             pileup: Pileup::default(),
@@ -242,6 +245,7 @@ impl Running {
         };
         running.scheduler.state_mut().cache.at_once.store = Some(store);
         running.scheduler.exchange_mut().digests.partial_through = running.admitted();
+        running.note_receipts();
         running.cross_into_era(context);
         running
     }
@@ -259,7 +263,6 @@ impl Running {
         context: &mut Context,
     ) -> Result<(), Fault> {
         self.heed_disk(context)?;
-        self.tend_snapshots(context);
         let trails = !self.is_active(context.now);
         self.scheduler.exchange_mut().inbox.patience =
             context.tuning.path.resend.max_age * u32::from(trails);
@@ -302,6 +305,7 @@ impl Running {
             )?;
         }
         self.audit.poll(hash_history, context);
+        self.tend_snapshots(context);
 
         if !winding_down {
             self.report_timers(context);
@@ -381,9 +385,7 @@ impl Running {
             } else if replaying && self.window_holds(window, *now) {
                 is_holding = true;
                 break;
-            } else if !self.snapshots.is_pausing()
-                && let Some(feed) = self.subscription.pop()
-            {
+            } else if let Some(feed) = self.subscription.pop() {
                 if !self.scheduler.frontier().can_follow(&feed) {
                     let after = feed.after;
                     return Err(Fault::Fork(format!(
@@ -396,8 +398,7 @@ impl Running {
                 break;
             }
         }
-        let has_more = self.scheduler.locals_left() > 0
-            || (self.has_unadmitted() && !self.snapshots.is_pausing());
+        let has_more = self.has_unadmitted();
         let max = match replaying || self.scheduler.unfinished() > tuning.long_queue_tasks {
             // A replica that is behind must not admit faster than it finishes. A task costs two or
             // three times as much once the queues outgrow the processor's cache.

@@ -92,6 +92,7 @@ impl Running {
             is_in_touch: self.subscription.lag(self.admitted(), now).is_some(),
             is_serving: self.impediment(now).is_none(),
             is_pinned: self.disk_room.is_pinned,
+            is_making_room: self.disk_room.is_making_room(),
             active_partitions: config.placement.topology().partitions,
             unremoved_partitions: unremoved.count() as u16,
         }

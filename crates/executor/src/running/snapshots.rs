@@ -1,19 +1,16 @@
-//! Snapshots: checkpoints that are exactly the state after one epoch, kept under a lease.
+//! Snapshots: exactly the state after one epoch, kept under a lease.
 //!
-//! An ordinary checkpoint catches some epochs part done, and so cannot be the base of a backup: a deposit must not
-//! be applied twice. For a *settled* checkpoint the replica admits no more slices, finishes the tasks that it
-//! has, takes the checkpoint, and goes on. Its tasks wait only for earlier epochs, so that takes about one trip of a
-//! loan. If it takes long, some partition is down, and the replica gives up.
-//!
-//! A sibling answers the partition's callers meanwhile, so one must be serving. The replica rests after each pause,
-//! so that no reader can keep it behind.
+//! A checkpoint catches some epochs part done, and so cannot be the base of a backup: a deposit must not be applied
+//! twice. So a snapshot is a checkpoint together with what its unfinished tasks go on to write
+//! (`schedule/settling.rs`). No transaction waits for it. If those tasks stand still, some partition is down, and the
+//! replica gives the snapshot up.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
 
-use lockstep_model::{Config, Event, Time, store::View};
+use lockstep_model::{Config, Epoch, Event, Time, limits, log::Branch, store::View};
 
 use super::Running;
 use crate::{
@@ -31,22 +28,32 @@ const MAX_QUEUED_PAGES: usize = 54;
 
 #[derive(Default)]
 pub struct Snapshots {
-    /// The queries for a new one, each with the time by which its pause must have begun.
+    /// The queries for a new one, each with the time by which its checkpoint must have been taken.
     wanted: Vec<(QueryId, Asker, Time)>,
-    /// While set, no slice is admitted. It holds the time at which the replica gives up.
-    pause: Option<Time>,
     rest_until: Time,
-    /// The queries that get the checkpoint which is being stored, each with its configuration.
-    storing: Vec<(QueryId, Asker, Arc<Config>)>,
+    taking: Option<Taking>,
     /// Each with its end.
     leases: BTreeMap<Lease, (Snapshot, Asker, Time)>,
     queued_pages: VecDeque<(QueryId, Asker, Work)>,
     running_pages: Vec<(QueryId, Asker)>,
 }
 
+/// A snapshot whose checkpoint has been taken.
+struct Taking {
+    askers: Vec<(QueryId, Asker)>,
+    epoch: Epoch,
+    branch: Branch,
+    config: Arc<Config>,
+    /// Once the checkpoint is stored.
+    view: Option<Arc<dyn View>>,
+    /// The last complete epoch up to `epoch`, and since when it has been.
+    complete: (Epoch, Time),
+}
+
 impl Snapshots {
-    pub fn is_pausing(&self) -> bool {
-        self.pause.is_some()
+    /// Whether the next checkpoint should be that of a snapshot.
+    pub fn is_due(&self, now: Time) -> bool {
+        self.is_wanted() && self.taking.is_none() && now >= self.rest_until
     }
 
     pub fn is_wanted(&self) -> bool {
@@ -54,7 +61,8 @@ impl Snapshots {
     }
 
     pub fn open(&mut self, id: QueryId, asker: Asker, context: &mut Context) {
-        let opening = self.storing.iter().map(|it| it.1).chain(self.wanted.iter().map(|it| it.1));
+        let taking = self.taking.iter().flat_map(|it| &it.askers).map(|it| it.1);
+        let opening = taking.chain(self.wanted.iter().map(|it| it.1));
         let deadline = context.now + context.tuning.executor.max_snapshot_wait;
         match asker.has_place(MAX_LEASES, self.leases.values().map(|it| it.1).chain(opening)) {
             true => self.wanted.push((id, asker, deadline)),
@@ -114,21 +122,11 @@ impl Snapshots {
         }
     }
 
-    /// Ends the pause, since the checkpoint that is being taken is settled.
-    pub fn taken(&mut self, config: &Arc<Config>, context: &Context) {
-        self.storing =
-            self.end_pause(context).map(|(id, asker)| (id, asker, config.clone())).collect();
-    }
-
-    fn end_pause(&mut self, context: &Context) -> impl Iterator<Item = (QueryId, Asker)> + use<> {
-        if self.pause.take().is_some() {
-            self.rest_until = context.now + context.tuning.executor.min_snapshot_rest;
+    /// Takes the view of each checkpoint that has one.
+    pub fn stored(&mut self, view: Arc<dyn View>) {
+        if let Some(taking) = &mut self.taking {
+            taking.view.get_or_insert(view);
         }
-        std::mem::take(&mut self.wanted).into_iter().map(|(id, asker, _)| (id, asker))
-    }
-
-    fn refuse(&mut self, reason: Unanswered, context: &mut Context) {
-        self.end_pause(context).for_each(|(id, _)| context.answer(id, Err(reason.clone())));
     }
 }
 
@@ -137,50 +135,90 @@ impl Running {
         self.snapshots.leases.len()
     }
 
-    /// Whether the replica has paused, and its state is now exactly that after the last epoch admitted.
-    pub(super) fn is_settled(&self) -> bool {
-        self.snapshots.is_pausing() && self.scheduler.hash_history.hash_at(self.admitted()).is_ok()
+    /// To be called as the checkpoint is taken.
+    pub(super) fn begin_snapshot(&mut self, context: &mut Context) {
+        let tuning = &context.tuning.executor;
+        self.snapshots.rest_until = context.now + tuning.min_snapshot_rest;
+        self.snapshots.taking = Some(Taking {
+            askers: self.snapshots.wanted.drain(..).map(|(id, asker, _)| (id, asker)).collect(),
+            epoch: self.admitted(),
+            branch: self.branch_for_readers(),
+            config: self.scheduler.config().clone(),
+            view: None,
+            complete: (self.scheduler.hash_history.complete(), context.now),
+        });
+        self.scheduler.begin_settling();
+        context.wake_by(context.now + tuning.max_snapshot_stall);
     }
 
-    /// Begins a pause or gives one up, and ends the leases that have run out.
+    /// Answers the queries that it can, and ends the leases that have run out.
     pub(super) fn tend_snapshots(&mut self, context: &mut Context) {
         let now = context.now;
         self.snapshots.leases.retain(|_, (.., end)| now < *end);
+        if let Some(taking) = self.snapshots.taking.take() {
+            self.snapshots.taking = self.go_on_taking(taking, context);
+        }
         let Some(&(.., deadline)) = self.snapshots.wanted.first() else { return };
-        let can_pause = !self.checkpointing && now >= self.snapshots.rest_until;
-        match self.snapshots.pause {
-            Some(end) if now < end => context.wake_by(end),
-            Some(_) => {
-                context.counters.count(Event::SnapshotGivenUp);
-                self.snapshots.refuse(Unanswered::Unsettled, context);
+        // Under an overload all three are behind, and an old snapshot is better than none.
+        let has_better_sibling =
+            context.sibling_reports.has_one_serving(now, &context.tuning.executor);
+        let is_unfit =
+            self.staleness(now).is_some() && (has_better_sibling || !self.is_fit_to_donate(now));
+        if is_unfit || now >= deadline {
+            let reason = if is_unfit { Unanswered::NotServing } else { Unanswered::Busy };
+            for (id, ..) in self.snapshots.wanted.drain(..) {
+                context.answer(id, Err(reason.clone()));
             }
-            None if self.staleness(now).is_some() => {
-                self.snapshots.refuse(Unanswered::NotServing, context)
-            }
-            None if !context.sibling_reports.has_one_serving(now, &context.tuning.executor) => {
-                self.snapshots.refuse(Unanswered::NoSibling, context)
-            }
-            None if can_pause => {
-                let end = now + context.tuning.executor.max_snapshot_pause;
-                self.snapshots.pause = Some(end);
-                context.wake_by(end);
-            }
-            None if now >= deadline => self.snapshots.refuse(Unanswered::Busy, context),
-            None if self.checkpointing => context.wake_by(deadline),
-            None => context.wake_by(self.snapshots.rest_until),
+        } else if now < self.snapshots.rest_until {
+            context.wake_by(self.snapshots.rest_until);
+        } else {
+            context.wake_by(deadline);
         }
     }
 
-    /// Gives the checkpoint that has just been stored to those who wait for it, if any do.
-    pub(super) fn lease_snapshot(&mut self, view: &Arc<dyn View>, context: &mut Context) {
-        let (epoch, branch) = (self.watermark.through, self.branch_for_readers());
+    /// Gives it back unless it has been leased or given up.
+    fn go_on_taking(&mut self, mut taking: Taking, context: &mut Context) -> Option<Taking> {
+        let (now, memory) = (context.now, &context.settings.memory);
+        let complete = self.scheduler.hash_history.complete().min(taking.epoch);
+        if complete > taking.complete.0 {
+            taking.complete = (complete, now);
+        }
+        let is_settled = complete == taking.epoch;
+        // As for a checkpoint, a lender's siblings get a moment to tell that its rows were wrong.
+        let patience = match is_settled {
+            true if self.vouching.is_open_by(complete) => {
+                context.tuning.path.pressed_wait_for_vouching
+            }
+            true => Default::default(),
+            false => context.tuning.executor.max_snapshot_stall,
+        };
+        let end = taking.complete.1 + patience;
+        let held: usize = self.snapshots.leases.values().map(|it| it.0.late.bytes()).sum();
+        let room = (memory.task_bytes + limits::TXN_BYTES).saturating_sub(held);
+        if !is_settled && (now >= end || self.scheduler.settling_bytes() > room) {
+            self.scheduler.end_settling();
+            context.counters.count(Event::SnapshotGivenUp);
+            for (id, _) in taking.askers {
+                context.answer(id, Err(Unanswered::Unsettled));
+            }
+            return None;
+        } else if now < end {
+            context.wake_by(end);
+            return Some(taking);
+        }
+        let Some(view) = taking.view.take() else { return Some(taking) };
+        let Taking { askers, epoch, branch, config, .. } = taking;
+        let late = Arc::new(self.scheduler.end_settling());
+        context.counters.add(Event::SnapshotHadLateWrites, usize::from(late.bytes() > 0));
+        let rows_hash = self.scheduler.hash_history.hash_at(epoch).ok().map(|it| it.rows);
+        let snapshot = Snapshot { view, late, rows_hash, config, partition: context.partition };
         let lifetime = context.tuning.executor.snapshot_lease;
-        for (id, asker, config) in std::mem::take(&mut self.snapshots.storing) {
+        for (id, asker) in askers {
             let lease = Lease(context.random.u64(..));
-            let snapshot = Snapshot { view: view.clone(), config, partition: context.partition };
-            self.snapshots.leases.insert(lease, (snapshot, asker, context.now + lifetime));
+            self.snapshots.leases.insert(lease, (snapshot.clone(), asker, now + lifetime));
             context.counters.count(Event::SnapshotOpened);
             context.answer(id, Ok(Reply::Snapshot { lease, epoch, branch, lifetime }));
         }
+        None
     }
 }

@@ -50,6 +50,11 @@ impl Vouching {
         while self.recent.pop_front_if(|it| now - it.0 > span).is_some() {}
     }
 
+    /// Whether a row set up to this epoch may have been taken in that nobody has vouched for.
+    pub fn is_open_by(&self, epoch: Epoch) -> bool {
+        self.borrowed_through.min(epoch) > self.vouched
+    }
+
     pub fn hold(&mut self, checkpoint: Work) {
         self.held = Some((checkpoint, self.borrowed_through));
     }

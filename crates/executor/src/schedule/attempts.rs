@@ -113,6 +113,7 @@ impl Scheduler {
     #[inline]
     fn both_changes(&mut self, epoch: Epoch, state: StateHash) -> Hashes {
         self.past.note(epoch, &self.performer.state.cache.hashes.watch.seen);
+        self.note_for_settling(epoch);
         self.performer.moving.note(epoch, &mut self.performer.state);
         let state = state + self.performer.state.records.take_change();
         let rows = self.performer.state.cache.hashes.take_change();

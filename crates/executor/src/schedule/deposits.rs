@@ -254,7 +254,8 @@ impl Scheduler {
         }
         let spacing = lag.max(usual_lag).next_power_of_two();
         let last_landmark = Epoch(epoch.0.next_multiple_of(spacing) - spacing);
-        last_landmark.next().max(self.moving().barrier.min(epoch))
+        let barriers = [self.moving().barrier, self.settling_barrier()];
+        barriers.into_iter().fold(last_landmark.next(), |oldest, it| oldest.max(it.min(epoch)))
     }
 
     fn wake_sum(&mut self, id: TaskId) {

@@ -102,6 +102,10 @@ impl MoveTasks {
         self.progress.values().filter_map(Progress::next_key)
     }
 
+    pub fn locks_none(&self) -> bool {
+        self.locked.is_empty()
+    }
+
     /// Whether a task on any of these slots must queue.
     #[inline]
     pub fn locks_any<I: Iterator<Item = Slot>>(&self, slots: impl Fn() -> I) -> bool {

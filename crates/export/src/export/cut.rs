@@ -10,11 +10,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::{StreamExt, TryStreamExt, future::join_all};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, ready},
+    stream::FuturesUnordered,
+};
 use lockstep_client::{Answer, BackupError, ChangeReader, Client, Error, Snapshot};
 use lockstep_model::{Epoch, HashKey, NodeId, PartitionId, Slot, StateHash, Zone};
 use lockstep_portable::{Shape, SnapshotHead, blocks, entry::Kind, hash_from, unpack};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Opened, RENEWAL_PERIOD};
 use lockstep_backup::merge::{Changes, RowsHashes, Sorter};
@@ -26,8 +30,9 @@ const LOGS_AT_ONCE: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(60);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(100);
-/// After these, the export goes on without a spare.
+/// After either of these, the export goes on without a spare.
 const SPARE_ATTEMPTS: usize = 3;
+const SPARE_WAIT: Duration = Duration::from_secs(4);
 
 pub struct Cut {
     pub epoch: Epoch,
@@ -117,8 +122,7 @@ async fn take_since(
     let mut lacking = Vec::from_iter(all.filter(|&slot| only.is_none_or(|it| it == slot)));
     // The proof needs a hash from each, even if it has no slots.
     let mut unopened = Vec::from_iter(shape.hosts().filter(|_| only.is_none())).into_iter();
-    // One after another, since each pause delays the loans of a zone. A slot may meanwhile move to a partition that
-    // has had its turn, which then gives a second source.
+    // A slot may meanwhile move to a partition that has had its turn, which then gives a second source.
     while let Some(partition) = unopened.next().or_else(|| shape.owner(*lacking.first()?)) {
         let bases = open_bases(client, replicas(partition, &silent), since, opened).await;
         let bases =
@@ -173,33 +177,43 @@ fn replicas(partition: PartitionId, silent: &BTreeSet<String>) -> Vec<NodeId> {
     let mut all = Zone::ALL.map(|zone| NodeId::Replica(partition, zone));
     all.rotate_left(usize::from(partition.0) % Zone::ALL.len());
     let answering = Vec::from_iter(all.into_iter().filter(|it| !silent.contains(&it.to_string())));
-    // A snapshot needs two, so the export will have to wait for another.
-    if answering.len() < 2 { all.into() } else { answering }
+    if answering.is_empty() { all.into() } else { answering }
 }
 
-/// Gives one base, and a spare unless no other replica can give one.
+/// Gives one base, and a spare unless no other replica can give one in time.
 async fn open_bases(
     client: &Client,
-    mut replicas: Vec<NodeId>,
+    order: Vec<NodeId>,
     since: Epoch,
     opened: &Opened,
 ) -> Result<Vec<Base>> {
-    let deadline = Instant::now() + PATIENCE;
-    let base = loop {
+    let (deadline, mut replicas) = (Instant::now() + PATIENCE, order.clone());
+    // Each takes a checkpoint, so two replicas are asked at once.
+    let both = [&order[..1], &order[1..]].map(|some| open_base(client, some, since, opened));
+    let mut opening = FuturesUnordered::from_iter(both).filter_map(|it| ready(it.ok()));
+    let mut base = opening.next().await;
+    while base.is_none() {
         match open_base(client, &replicas, since, opened).await {
             Err(error) if is_transient(&error) && Instant::now() < deadline => sleep(PAUSE).await,
-            base => break base?,
-        }
-        replicas.rotate_left(1);
-    };
-    replicas.retain(|&replica| replica != base.snapshot.replica());
-    for _ in 0..SPARE_ATTEMPTS {
-        if let Ok(spare) = open_base(client, &replicas, since, opened).await {
-            return Ok(vec![base, spare]);
+            opened => base = Some(opened?),
         }
         replicas.rotate_left(1);
     }
-    Ok(vec![base])
+    let mut bases = Vec::from_iter(base);
+    replicas.retain(|&replica| replica != bases[0].snapshot.replica());
+    let spare = async {
+        let mut spare = opening.next().await;
+        for _ in 0..SPARE_ATTEMPTS {
+            if spare.is_none() && !replicas.is_empty() {
+                spare = open_base(client, &replicas, since, opened).await.ok();
+                replicas.rotate_left(1);
+            }
+        }
+        spare
+    };
+    bases.extend(timeout(SPARE_WAIT, spare).await.ok().flatten());
+    bases.sort_by_key(|base| order.iter().position(|&it| it == base.snapshot.replica()));
+    Ok(bases)
 }
 
 async fn open_base(

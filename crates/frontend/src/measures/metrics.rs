@@ -70,6 +70,7 @@ const SIZES: &[(&str, &str)] = &[
     ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
     ("open_snapshots", "Snapshots that exports and backups are reading"),
     ("disk_room_bytes", "How many more bytes of rows fit on the disk"),
+    ("receipt_room_hours", "For how long receipts of chosen ids fit on the disk, at their pace"),
     ("registrar_catching_up", "1 while a registrar that has lost its records does not count"),
     ("registrar_lacks_epoch_log", "1 while such a registrar does not count for the epoch log"),
     ("certificate_expiring", "1 if the node's certificate ends within 60 days, or has ended"),

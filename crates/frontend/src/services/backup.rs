@@ -212,7 +212,6 @@ impl<'a> Call<'a> {
                 Unanswered::NotServing
                 | Unanswered::Busy
                 | Unanswered::Unreadable(_)
-                | Unanswered::NoSibling
                 | Unanswered::Unsettled => Code::Unavailable,
             };
             Status::new(code, reason.to_string())

@@ -72,6 +72,9 @@ impl World {
             assert_eq!(Digest::of(&[&replay.code(digest).expect("it has its builds")]), digest);
         }
         self.tally.saw(Seen::RestoreChecked);
+        if plan.bases.iter().any(|base| !base.manifest.earlier_parts.is_empty()) {
+            self.tally.saw(Seen::RestoredFromParts);
+        }
     }
 }
 

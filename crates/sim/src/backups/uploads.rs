@@ -20,7 +20,7 @@ use lockstep_backup::{
     objects::{Flaw, Label, Objects},
     upload::{self, Host, Report, Setup},
 };
-use lockstep_executor::query::{Answer, Query, QueryId, Unanswered};
+use lockstep_executor::query::{Answer, Query, QueryId, Reply, Unanswered};
 use lockstep_model::{BackupPlan, Config, LogTime, NodeId, Time, tuning::BackupTuning};
 
 use super::target::{SimulatedTarget, Stored};
@@ -65,6 +65,9 @@ pub struct Uploads {
     failures_percent: u64,
     us_per_kb: Micros,
     loses_objects: bool,
+    /// How often an upload is told that writes need the room of its snapshot. Simulated disks keep no tables.
+    pinned_percent: u64,
+    pin_dice: Dice,
 }
 
 struct Running {
@@ -122,6 +125,8 @@ impl Uploads {
         let (us_per_kb, loses_objects) = (dice.pick(&[0, 0, 3 * MS]), dice.percent(30));
         let tuning = if scenario.storm_us > 0 && dice.percent(50) { NO_RENEWALS } else { TUNING };
         let (shared, running, queries, down_until, refused) = Default::default();
+        let mut pin_dice = Dice::new(scenario.seed.rotate_left(29));
+        let pinned_percent = if scenario.storm_us > 0 { pin_dice.pick(&[0, 10, 50]) } else { 0 };
         let uploads = Uploads {
             dice,
             shared,
@@ -133,6 +138,8 @@ impl Uploads {
             failures_percent,
             us_per_kb,
             loses_objects,
+            pinned_percent,
+            pin_dice,
         };
         TARGETS.iter().for_each(|target| uploads.label(target, scenario));
         uploads
@@ -208,6 +215,11 @@ impl World {
     /// From the next start of the backup.
     pub fn renew_no_bases(&mut self) {
         self.backups.uploads.tuning = NO_RENEWALS;
+    }
+
+    /// Until the world is healed.
+    pub fn pin_bases(&mut self, percent: u64) {
+        self.backups.uploads.pinned_percent = percent;
     }
 
     pub fn refuse_backup_objects(&mut self, prefix: &str, span_us: Micros) {
@@ -333,8 +345,13 @@ impl World {
         self.poll_upload(node);
     }
 
-    pub(super) fn upload_answered(&mut self, node: NodeId, id: QueryId, answer: Answer) {
-        if let Some(asker) = self.backups.uploads.queries.remove(&id) {
+    pub(super) fn upload_answered(&mut self, node: NodeId, id: QueryId, mut answer: Answer) {
+        let Uploads { queries, pinned_percent, pin_dice, .. } = &mut self.backups.uploads;
+        if let Some(asker) = queries.remove(&id) {
+            if let (Ok(Reply::Standing(standing)), false) = (&mut answer, self.healed) {
+                standing.is_pinned |= pin_dice.percent(*pinned_percent);
+                standing.is_making_room |= pin_dice.percent(*pinned_percent);
+            }
             _ = asker.send(answer);
             self.after(0, Event::Upload(node, None));
         }

@@ -120,16 +120,31 @@ fn a_backlog_too_large_for_the_log_becomes_a_gap_that_readers_are_told_of() {
 }
 
 #[test]
-fn the_last_serving_replica_of_a_partition_pauses_for_no_snapshot() {
+fn the_last_serving_replica_of_a_partition_gives_snapshots() {
     let mut world = recording(|it| it.topology.partitions = 1);
     [1, 2].into_iter().for_each(|zone| world.crash(replica(0, zone), 20 * SECOND));
     world.run_for(2 * SECOND);
-    let opened = |world: &World| world.tally().counters.get(Event::SnapshotOpened);
-    let before = opened(&world);
+    let checked = |world: &World| world.tally().seen[Seen::SnapshotChecked];
+    let before = checked(&world);
     world.run_for(10 * SECOND);
-    assert_eq!(opened(&world), before);
+    assert!(checked(&world) > before + 1);
     world.settle();
-    assert!(opened(&world) > before);
+}
+
+#[test]
+fn a_snapshot_is_of_its_epoch_though_later_trades_and_deposits_pass_the_tasks_that_it_waits_for() {
+    let mut world = recording(|it| {
+        it.settings.limit_divisor = 256;
+        it.kinds[Kind::Deposit] = 4;
+    });
+    for round in 0..24 {
+        (0..3).for_each(|zone| world.pause(replica(round % PARTITIONS, zone), 900 * MS));
+        world.run_for(1200 * MS);
+    }
+    world.settle();
+    let tally = world.tally();
+    assert!(tally.counters.get(Event::SumsMerged) > 0);
+    assert!(tally.counters.get(Event::SnapshotHadLateWrites) > 10);
 }
 
 #[test]
@@ -236,6 +251,25 @@ fn check_for(world: &mut World, span_us: u64) {
         world.run_for(250 * MS);
         world.check_restores();
     }
+}
+
+#[test]
+fn bases_that_keep_changing_their_snapshots_are_restored_and_pruned_while_slots_move() {
+    let mut world = recording(|it| {
+        it.backup_retention_s = Some(2);
+        it.settings.limit_divisor = 256;
+    });
+    world.pin_bases(15);
+    check_for(&mut world, 4 * SECOND);
+    let first = world.backup_objects().into_keys().find(|it| it.starts_with("bases/1")).unwrap();
+    for partitions in [PARTITIONS - 1, PARTITIONS] {
+        resize(&mut world, partitions);
+        check_for(&mut world, 4 * SECOND);
+    }
+    assert!(!world.backup_objects().contains_key(&first));
+    assert!(world.tally().seen[Seen::RestoredFromParts] > 5);
+    demand_backup(&mut world);
+    world.settle();
 }
 
 #[test]

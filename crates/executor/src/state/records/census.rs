@@ -65,7 +65,7 @@ impl Census {
         self.bytes.entry(tenant).or_default()
     }
 
-    pub(super) fn has_seen_a_token(&self) -> bool {
+    pub fn has_seen_a_token(&self) -> bool {
         self.bytes.keys().any(|&tenant| tenant != Tenant::ANYONE)
     }
 
