@@ -1,6 +1,6 @@
 // The host's functions, as docs/procedures.md specifies them. Procedures use index.ts instead.
 
-import { Buffer, Bytes, Rows } from "./index";
+import { Buffer, Bytes, Keys, Rows } from "./index";
 
 @external("lockstep", "get")
 export declare function get(key: Bytes): Bytes | null;
@@ -28,6 +28,18 @@ export declare function timer_set(procedure: Bytes, argument: Bytes, dueMs: i64)
 
 @external("lockstep", "timer_cancel")
 export declare function timer_cancel(procedure: Bytes, argument: Bytes): void;
+
+@external("lockstep", "timer_set_with_keys")
+export declare function timer_set_with_keys(procedure: Bytes, argument: Bytes, dueMs: i64, keys: Keys): void;
+
+@external("lockstep", "send")
+export declare function send(procedure: Bytes, argument: Bytes, dueMs: i64, keys: Keys): void;
+
+@external("lockstep", "declare")
+export declare function declare_key(keys: Keys, key: Bytes, limit: i32, flags: i32): Keys;
+
+@external("lockstep", "position")
+export declare function position(): Bytes;
 
 @external("lockstep", "now")
 export declare function now(): i64;

@@ -233,10 +233,64 @@ export namespace db {
     return abi.range(prefix, after, limit, i32(reverse));
   }
 
-  /** As `range`, and the call may then change or remove those rows without declaring their keys. */
+  /** As `range`, and the call may then change or remove those rows without declaring their keys. See `position` too. */
   @inline export function rangeToWrite(prefix: Bytes, limit: i32, after: Bytes | null = null, reverse: bool = false): Rows {
     return abi.range(prefix, after, limit, i32(reverse) | 2);
   }
+}
+
+/** The keys that a sent call or a timer will need, as in `keys().write(a).deposit(b)`. It finds any others by itself. */
+@unmanaged @final
+export class Keys {
+  private constructor() {}
+
+  @inline read(key: Bytes): Keys {
+    return abi.declare_key(this, key, 0, 0);
+  }
+
+  @inline write(key: Bytes): Keys {
+    return abi.declare_key(this, key, 0, 2);
+  }
+
+  @inline deposit(key: Bytes): Keys {
+    return abi.declare_key(this, key, 0, 4);
+  }
+
+  @inline range(prefix: Bytes, limit: i32, reverse: bool = false): Keys {
+    return abi.declare_key(this, prefix, limit, i32(reverse));
+  }
+
+  @inline rangeToWrite(prefix: Bytes, limit: i32, reverse: bool = false): Keys {
+    return abi.declare_key(this, prefix, limit, i32(reverse) | 2);
+  }
+
+  /** For one that will itself send a call. */
+  @inline send(): Keys {
+    return this.write(text("{lockstep/timers/send}"));
+  }
+}
+
+@inline
+export function keys(): Keys {
+  return changetype<Keys>(0);
+}
+
+/**
+ * If this call commits, the cluster runs `procedure(argument)` of this module exactly once, as a later transaction, and
+ * not before `dueMs`. If that aborts, it is tried again. The caller declares a write of `{lockstep/timers/send}`.
+ */
+@inline
+export function send(procedure: string, argument: Bytes, needs: Keys = changetype<Keys>(0), dueMs: i64 = 0): void {
+  abi.send(text(procedure), argument, dueMs, needs);
+}
+
+/**
+ * A name for this call's place in the order, which sorts after those of all earlier calls. A key that holds it
+ * may be put anywhere in a range that the caller has declared as written.
+ */
+@inline
+export function position(): Bytes {
+  return abi.position();
 }
 
 /**
@@ -247,6 +301,11 @@ export namespace timers {
   /** Has `procedure(argument)` run once, when `now()` has reached `dueMs`. It replaces an earlier setting. */
   @inline export function set(procedure: string, argument: Bytes, dueMs: i64): void {
     abi.timer_set(text(procedure), argument, dueMs);
+  }
+
+  /** As `set`, with the keys that the procedure will need. */
+  @inline export function setWithKeys(procedure: string, argument: Bytes, dueMs: i64, needs: Keys): void {
+    abi.timer_set_with_keys(text(procedure), argument, dueMs, needs);
   }
 
   /** Does nothing if there is no such timer. */

@@ -38,8 +38,8 @@ export function divide(args: Args): Bytes { return decimal(share(args[0].toNumbe
 """
 RUST = """
 extern crate alloc;
-use lockstep::{Buffer, Bytes, db::Page, log, now, random, timers};
-lockstep::procedures!(sort, pop, double, arm, ring);
+use lockstep::{Buffer, Bytes, Keys, db::Page, log, now, position, random, send, send_at, timers};
+lockstep::procedures!(sort, pop, double, arm, ring, post);
 
 fn sort(args: Args) -> alloc::string::String {
     let rows = db::scan(args.at(0)).map(|(key, value)| (value.to_number(), key));
@@ -64,6 +64,14 @@ fn arm(args: Args) {
     timers::set("ring", "{cancelled}", now());
     timers::cancel("ring", "{cancelled}");
     timers::set("ring", args.at(0), now() + 500);
+}
+fn post(args: Args) {
+    let key = text!(args.at(0), position());
+    let keys = Keys::NONE.write(key).deposit("{rings}");
+    send("ring", key, keys.read("{a}").range("{b}", 1, true).range_to_write("{c}", 2, false).send());
+    send_at("ring", "{later}", Keys::NONE, now() + 200);
+    timers::set_with_keys("ring", "{keyed}", now() + 200, Keys::NONE.write("{keyed}"));
+    db::put(text!(key, "/note"), 1);
 }
 fn ring(args: Args) {
     check(db::get(args.at(0)).is_none() && args.at(0) != "", "it has rung");
@@ -227,6 +235,9 @@ def test_the_assemblyscript_kit_needs_no_new_instance(project: Path, target: str
         "const rows = db.scan(prefix); rows.length; rows.key(0); rows.value(0)",
         "db.range(prefix, 1); db.range(prefix, 1, key, true); db.rangeToWrite(prefix, 1)",
         'timers.set("f0", key, now() + <i64>Date.now()); timers.cancel("f0", key)',
+        'send("f0", key); send("f0", key, keys().read(key).write(key).deposit(key).send(), 5)',
+        'timers.setWithKeys("f0", key, 5, keys().range(prefix, 1).rangeToWrite(prefix, 1, true))',
+        'db.put(text("%%", prefix, position()), key)',
         'text("a"); text("%%%%", key, key, key, key); padded(1, 3); decimal(u64.MAX_VALUE)',
         "const buffer = new Buffer(); buffer.append(key); buffer.take().isName()",
         'key.indexOf("/"); key.indexOf("/", 1); key.slice(1); key.slice(1, key.length)',
@@ -235,6 +246,7 @@ def test_the_assemblyscript_kit_needs_no_new_instance(project: Path, target: str
         "decimal(checkedAdd(args.length, checkedMul(args.length ** 2, decimal(2).toNumber())) - 1)",
     ]
     names = "Buffer, check, checkedAdd, checkedMul, now, padded, random, reject, timers"
+    names += ", keys, position, send"
     source = f'import {{ {names} }} from "lockstep";'
     for number, use in enumerate(uses):
         source += f"""
@@ -289,7 +301,14 @@ def test_rust(tmp_path: Path) -> None:
         cluster.run("call", "game.arm", "{bell}", "--discover")
         eventually(lambda: "5" in cluster.run("get", "--prefix", "{bell}"))
         assert cluster.run("get", "{rings}") == "1\n"
+        cluster.run("call", "game.post", "{mail}/", "--discover")
+        eventually(lambda: cluster.run("get", "{rings}") == "4\n")
+        assert len(cluster.run("get", "--prefix", "{mail}/").splitlines()) == 2
 
+    assert attempt(project, "post", "{mail}/")["sent"][0]["declare"]["ranges"] == [
+        {"prefix": "{b}", "limit": 1, "reverse": True},
+        {"prefix": "{c}", "limit": 2, "write": True},
+    ]
     assert (
         attempt(project, "spend", "ann", "3", "--set", "{ann}/gems=10")["fuel"] < NEW_INSTANCE_FUEL
     )

@@ -13,11 +13,11 @@ use lockstep_client::{
 };
 use lockstep_frontend::{data_json, write_writes_json};
 use lockstep_model::{
-    AbortCode, Allowance, Blob, Digest, Env, ExecResult, Outcome, Output, Position, Seed,
+    AbortCode, Allowance, Blob, Digest, Env, ExecResult, IdKind, Outcome, Output, Position, Seed,
     StateHash, Workspace,
     catalog::Catalog,
     codec, evaluate, timer,
-    txn::{Access, AccessKind, Draft, Op},
+    txn::{Access, AccessKind, Draft, IdempotencyRecord, Op, Request},
 };
 use lockstep_portable::{Transaction, transaction::Operation};
 use lockstep_procedure::Sandbox;
@@ -31,6 +31,7 @@ use crate::{
     exit::Exit,
     output::{at_most, legible, say, table},
     pasting::{id_word, read_id},
+    sent::SentCalls,
 };
 
 const LINES_PER_LIST: usize = 40;
@@ -176,6 +177,11 @@ impl Recorded {
         let mut txn = Draft { id: None, accesses: Vec::new(), op: Op::ListModules }.seal(0)?;
         (txn.op, txn.read_write_set.allowance) = (self.entry.op()?, Allowance::FULL);
         txn.read_write_set.accesses = self.accesses.clone();
+        // The key of its parcel follows from its id.
+        let (IdempotencyRecord { slot, id, fingerprint, .. }, _) =
+            self.entry.record(self.position)?;
+        txn.read_write_set.request =
+            Some(Request { slot, id, fingerprint, kind: IdKind::Anonymous });
         let abort = self.effect.outcome.as_ref().err().map(|it| it.message.as_bytes());
         let written = self.effect.writes.iter().map(|it| &it.key[..]);
         let mut texts =
@@ -264,9 +270,15 @@ impl Recorded {
 }
 
 impl Effect {
+    fn sent(&self) -> SentCalls {
+        let writes = self.writes.iter();
+        SentCalls::of(writes.map(|it| (&it.key[..], it.before.as_deref(), it.after.as_deref())))
+    }
+
     fn lines(&self) -> Vec<String> {
         let writes = self.writes.iter().map(|it| format!("wrote\t{}", describe_write(it)));
         let mut lines = at_most(LINES_PER_LIST, writes.collect());
+        lines.extend(self.sent().lines().iter().map(|it| format!("sent\t{it}")));
         lines.push(match &self.outcome {
             Ok(Output::Value(result)) if !result.is_empty() => {
                 format!("outcome\tcommitted: {}", legible(result))
@@ -284,6 +296,7 @@ impl Effect {
         let mut writes = Vec::new();
         write_writes_json(&mut writes, &self.writes);
         object["writes"] = serde_json::from_slice(&writes).expect("it was written as JSON");
+        self.sent().add_to(&mut object);
         object["status"] = if self.outcome.is_ok() { "committed" } else { "aborted" }.into();
         match &self.outcome {
             Ok(Output::Value(result)) => object["result"] = data_json(result),

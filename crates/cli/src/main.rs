@@ -27,6 +27,7 @@ mod recover;
 mod replace;
 mod resize;
 mod restore;
+mod sent;
 mod set_time;
 mod shape;
 mod status;

@@ -1,13 +1,12 @@
-//! `lockstep timers`: lists the timers that procedures have set, by reading their rows.
+//! `lockstep timers`: lists the timers that procedures have set and the calls that they have sent, by reading their rows.
 
 use std::{ffi::OsString, os::unix::ffi::OsStrExt};
 
-use anyhow::Context;
 use chrono::{DateTime, SecondsFormat, Utc};
 use futures::future::try_join_all;
-use lockstep_client::{Client, Error, Range, Read, Update};
+use lockstep_client::{Answer, Client, Error, Range, Read, Update};
 use lockstep_frontend::data_json;
-use lockstep_model::timer::{self, Setting, Timer};
+use lockstep_model::timer::{self, Setting, Timer, parcel};
 use serde_json::json;
 
 use crate::{
@@ -21,10 +20,11 @@ use crate::{
 const ROWS_PER_PAGE: u32 = 1000;
 const OVERDUE_MS: u64 = 20_000;
 
-/// List the timers that procedures have set, the earliest first
+/// List the timers that procedures have set and the calls that they have sent, the earliest first
 #[derive(clap::Args)]
 #[command(after_help = "\
 A timer that fails is tried again after a second, and then twice as late each time, up to ten minutes.
+A sent call has @ and its sender's position in its name. If you cancel one, what it carries is lost.
 
 Examples:
   lockstep timers --failing
@@ -47,10 +47,7 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let client = args.connection.open().await?;
     if let [name, argument] = &args.cancel[..] {
-        let name = name.to_string_lossy();
-        let (module, procedure) =
-            name.split_once('.').with_context(|| format!("write `{name}` as MODULE.PROCEDURE"))?;
-        let key = Timer::new(module.as_bytes(), procedure.as_bytes(), argument.as_bytes())?.key();
+        let key = Timer::named(name.as_bytes(), argument.as_bytes())?.key();
         let answer = client.execute(Update::new().exists(&*key).delete(&*key)).await;
         return Ok(report(&answer, &args.connection));
     }
@@ -59,7 +56,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let mut timers = Vec::from_iter(queues.into_iter().flat_map(|(_, timers)| timers));
     keep_earliest(&mut timers, args.limit);
 
-    let name = |timer: &Timer| format!("{}.{}", timer.module, timer.procedure);
+    let name = |timer: &Timer| legible(&timer.title());
     if args.connection.json {
         let timers = timers.iter().map(|(timer, Setting { due_ms, failures, reason })| {
             json!({
@@ -75,7 +72,11 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     }
     let lines = timers.iter().map(|(timer, Setting { due_ms, failures, reason })| {
         let due = (*due_ms).try_into().ok().and_then(DateTime::from_timestamp_millis);
-        let due = due.map_or("never".into(), |it| it.to_rfc3339_opts(SecondsFormat::Secs, true));
+        let due = match due {
+            _ if *due_ms == 0 && !timer.serial.is_empty() => "at once".into(),
+            Some(due) => due.to_rfc3339_opts(SecondsFormat::Secs, true),
+            None => "never".into(),
+        };
         let (argument, reason) = (word(&timer.argument), legible(reason.as_bytes()));
         format!("{due}\t{}\t{argument}\t{failures}\t{reason}", name(timer))
     });
@@ -92,17 +93,30 @@ async fn read_queue(
     queue: u8,
     args: &Args,
 ) -> Result<(usize, Vec<(Timer, Setting)>), Error> {
-    let mut range = Range::new(&*timer::timers_prefix(queue), ROWS_PER_PAGE);
+    let (prefix, mut after, mut limit) = (timer::queue_prefix(queue), None, ROWS_PER_PAGE);
     let (mut count, mut timers) = (0, Vec::new());
     loop {
-        let rows = client.execute(Read::new().range(range.clone())).await.committed()?.rows;
-        let page =
+        let range = Range::new(&*prefix, limit);
+        let range = after.iter().fold(range, Range::after);
+        let rows = match client.execute(Read::new().range(range)).await {
+            // A parcel can be far larger than a timer.
+            Answer::Aborted(_, why) if why.code == "too_large" && limit > 1 => {
+                limit /= 2;
+                continue;
+            }
+            answer => answer.committed()?.rows,
+        };
+        let set =
             rows.iter().filter_map(|it| Some((Timer::of_key(&it.key)?, setting_of(&it.value))));
-        let wanted = page.filter(|(_, setting)| !setting.reason.is_empty() || !args.failing);
+        let parcels = rows.iter().filter(|it| parcel::is_key(&it.key));
+        let sent = parcels.flat_map(|it| parcel::calls(&it.value));
+        let sent = sent.map(|it| (it.timer, Setting { due_ms: it.due_ms, ..Setting::default() }));
+        let wanted =
+            set.chain(sent).filter(|(_, setting)| !setting.reason.is_empty() || !args.failing);
         timers.extend(wanted.inspect(|_| count += 1));
         keep_earliest(&mut timers, args.limit);
-        match rows.get(ROWS_PER_PAGE as usize - 1) {
-            Some(last) => range = range.after(&last.key),
+        match rows.get(limit as usize - 1) {
+            Some(last) => after = Some(last.key.clone()),
             None => return Ok((count, timers)),
         }
     }

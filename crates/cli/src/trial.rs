@@ -14,10 +14,11 @@ use anyhow::{Context, bail, ensure};
 use lockstep_frontend::data_json;
 use lockstep_model::{
     Abort, AbortCode, Blob, Digest, Env, ExecResult, Output, Position, Runtime, Seed, Surroundings,
-    Workspace,
+    Tenant, Workspace,
     catalog::{Catalog, Module},
     evaluate,
     range::KeyRange,
+    timer::parcel,
     txn::{Access, AccessKind, Draft, Invalid, Op},
 };
 use lockstep_procedure::{Sandbox, limits::CALL_FUEL};
@@ -27,6 +28,7 @@ use crate::{
     exit::Exit,
     output::{at_most, legible, say, table},
     pasting::quoted,
+    sent::SentCalls,
 };
 
 const LINES_PER_LIST: usize = 40;
@@ -72,6 +74,7 @@ struct Trial {
     touched: Vec<Access>,
     /// Each written key, and its new value unless it was deleted.
     changes: Vec<(Blob, Option<Blob>)>,
+    sent: SentCalls,
     fuel: u64,
     logged: Vec<String>,
 }
@@ -135,7 +138,9 @@ impl Trial {
                 let (procedure, args) = (procedure.clone(), args.to_vec());
                 // So that a key which the first run did not list makes this one stale, and is no abort.
                 txn.op = Op::Call { module: name.clone(), procedure, args, discover: true };
-                touched.iter().for_each(|access| declared.declare_from(access, rows));
+                txn.declare_entries_of(Tenant::TIMERS);
+                let accesses = &txn.read_write_set.accesses;
+                accesses.iter().for_each(|access| declared.declare_from(access, rows));
                 sandbox.take_logged();
                 match evaluate(&txn, env, false, None, &mut declared, &catalog, &mut sandbox).0 {
                     ExecResult::Decided(_, Ok(Output::Value(result))) => Ok(result),
@@ -144,11 +149,14 @@ impl Trial {
                 }
             }
         };
-        let changes = declared.take_changes_to(rows);
+        let mut changes = declared.take_changes_to(rows);
+        let parcels = Vec::from_iter(changes.extract_if(.., |(key, _)| parcel::is_key(key)));
+        let sent = SentCalls::of(parcels.iter().map(|(key, it)| (&key[..], None, it.as_deref())));
         Ok(Trial {
             outcome,
             touched,
             changes,
+            sent,
             fuel: sandbox.fuel_used(),
             logged: sandbox.take_logged(),
         })
@@ -162,19 +170,6 @@ impl Trial {
                 vec![format!("outcome\taborted ({}): {message}", <&str>::from(code))]
             }
         };
-        let flag = |access: &Access| {
-            let verb = match access.kind {
-                AccessKind::Read => "read",
-                AccessKind::Write => "write",
-                AccessKind::Deposit => "deposit",
-                AccessKind::Range(_) => {
-                    let range = access.range().map(range_json).unwrap_or_default();
-                    return format!("--range '{}'", range.to_string().replace('\'', r"'\''"));
-                }
-            };
-            let suffix = if access.prefix { "-prefix" } else { "" };
-            format!("--{verb}{suffix} {}", quoted(&access.key))
-        };
         let shown = |value: Option<&Blob>| value.map_or("(absent)".into(), Blob::to_string);
         let change = |(key, after): &(Blob, Option<Blob>)| {
             let (before, after) = (shown(before.get(key)), shown(after.as_ref()));
@@ -187,6 +182,7 @@ impl Trial {
         list("log", self.logged.iter().map(|line| legible(line.as_bytes())).collect());
         list("declare", self.touched.iter().map(flag).collect());
         list("change", self.changes.iter().map(change).collect());
+        list("send", self.sent.lines());
         lines.push(format!("fuel\t{} of {CALL_FUEL}", self.fuel));
         lines
     }
@@ -200,31 +196,52 @@ impl Trial {
                 json!({"status": "aborted", "reason": reason})
             }
         };
-        let keys = |kind, prefix| -> Value {
-            let alike = |access: &&Access| (access.kind, access.prefix) == (kind, prefix);
-            self.touched.iter().filter(alike).map(|access| data_json(&access.key)).collect()
-        };
-        object["declare"] = json!({
-            "reads": keys(AccessKind::Read, false),
-            "writes": keys(AccessKind::Write, false),
-            "read_prefixes": keys(AccessKind::Read, true),
-            "deposits": keys(AccessKind::Deposit, false),
-        });
-        if self.touched.iter().any(Access::is_range) {
-            let ranges = self.touched.iter().filter_map(Access::range);
-            object["declare"]["ranges"] = ranges.map(range_json).collect();
-        }
+        object["declare"] = declaration_json(&self.touched);
         let mutation = |(key, value): &(Blob, Option<Blob>)| match value {
             Some(value) => json!({"key": data_json(key), "put": data_json(value)}),
             None => json!({"key": data_json(key), "delete": true}),
         };
         object["mutations"] = self.changes.iter().map(mutation).collect();
+        self.sent.add_to(&mut object);
         object["fuel"] = self.fuel.into();
         if !self.logged.is_empty() {
             object["log"] = json!(self.logged);
         }
         object
     }
+}
+
+/// The option of `lockstep call` that declares an access.
+pub fn flag(access: &Access) -> String {
+    let verb = match access.kind {
+        AccessKind::Read => "read",
+        AccessKind::Write => "write",
+        AccessKind::Deposit => "deposit",
+        AccessKind::Range(_) => {
+            let range = access.range().map(range_json).unwrap_or_default();
+            return format!("--range '{}'", range.to_string().replace('\'', r"'\''"));
+        }
+    };
+    let suffix = if access.prefix { "-prefix" } else { "" };
+    format!("--{verb}{suffix} {}", quoted(&access.key))
+}
+
+/// The same in the words of the HTTP API.
+pub fn declaration_json(accesses: &[Access]) -> Value {
+    let keys = |kind, prefix| -> Value {
+        let alike = |access: &&Access| (access.kind, access.prefix) == (kind, prefix);
+        accesses.iter().filter(alike).map(|access| data_json(&access.key)).collect()
+    };
+    let mut object = json!({
+        "reads": keys(AccessKind::Read, false),
+        "writes": keys(AccessKind::Write, false),
+        "read_prefixes": keys(AccessKind::Read, true),
+        "deposits": keys(AccessKind::Deposit, false),
+    });
+    if accesses.iter().any(Access::is_range) {
+        object["ranges"] = accesses.iter().filter_map(Access::range).map(range_json).collect();
+    }
+    object
 }
 
 fn range_json(KeyRange { prefix, after, limit, reverse, write }: KeyRange) -> Value {

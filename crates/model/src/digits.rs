@@ -40,6 +40,17 @@ pub fn print(number: u64) -> Option<(u128, usize)> {
     Some(((digits | ZEROS) >> (8 * leading_zeros), 16 - leading_zeros))
 }
 
+/// Fills `text` with a number's last digits, and zeros before them.
+pub fn fill_decimal(text: &mut [u8], mut number: u64) {
+    for digit in text.iter_mut().rev() {
+        (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+    }
+}
+
+pub fn hex(number: u64) -> [u8; 16] {
+    std::array::from_fn(|at| b"0123456789abcdef"[(number >> (60 - 4 * at)) as usize & 15])
+}
+
 /// Undoes [`join`]. One multiplication divides both fours by 100, and another all the pairs by 10.
 #[inline(always)]
 fn split(number: u64) -> u64 {

@@ -341,6 +341,10 @@ impl Trace {
         self.permitted.is_some()
     }
 
+    pub(crate) fn permitted_ranges(&self) -> impl Iterator<Item = &Access> {
+        self.permitted.iter().flat_map(|it| &it.ranges)
+    }
+
     /// Those that its caller declared, and that are only guesses.
     pub(crate) fn guessed_prefixes(&self) -> &Prefixes {
         &self.room.prefixes

@@ -1,6 +1,6 @@
-//! What a transaction may learn besides its rows: the time, and random numbers.
+//! What a transaction may learn besides its rows: the time, its position, and random numbers.
 //!
-//! Both are functions of the log, so every replica gives the same. The time is its epoch's, and a transaction that asks for
+//! All are functions of the log, so every replica gives the same. The time is its epoch's, and a transaction that asks for
 //! it while the [clocks disagree](crate::log::EpochRecord::clocks_disagree) has no effect. The random
 //! numbers are a stream that is drawn from a *seed*: a hash, keyed by the cluster's secret, of the
 //! request's id and fingerprint. So a caller cannot compute them, and a request that passes through the
@@ -22,7 +22,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AbortCode, Digest, Halt, HashKey, LogTime, Position, Tenant, txn::Request};
+use crate::{
+    AbortCode, Blob, Digest, Halt, HashKey, LogTime, Position, Tenant, timer::parcel, txn::Request,
+};
+
+/// Of [`Surroundings::position`]: the digits of the epoch and of the index, and eight more.
+const EPOCH_DIGITS: usize = 12;
+const INDEX_DIGITS: usize = 7;
+const POSITION_BYTES: usize = EPOCH_DIGITS + 1 + INDEX_DIGITS + 1 + 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Env {
@@ -70,10 +77,13 @@ pub struct Surroundings {
     env: Env,
     request: Option<Request>,
     tenant: Tenant,
-    /// From the first roll on.
+    /// From its first use on.
     seed: Option<Digest>,
     rolls: u64,
     was_refused_time: bool,
+    /// Once the transaction has asked for it.
+    position: Option<[u8; POSITION_BYTES]>,
+    sent_calls: u32,
 }
 
 impl Default for Env {
@@ -137,6 +147,8 @@ impl Surroundings {
             seed: None,
             rolls: 0,
             was_refused_time: false,
+            position: None,
+            sent_calls: 0,
         }
     }
 
@@ -178,7 +190,43 @@ impl Surroundings {
         self.rolls > 0
     }
 
-    /// The seed, if the transaction has rolled.
+    /// The transaction's position, as a name that sorts as positions do: `000000005120.0000003.5d01ab7e`. An import brings rows
+    /// from a cluster that had the same positions, so the name ends with a hash of the seed. No row has it in its key yet.
+    pub fn position(&mut self) -> &[u8] {
+        let Surroundings { env, request, seed, position, .. } = self;
+        position.get_or_insert_with(|| {
+            let seed = *seed.get_or_insert_with(|| env.seed_of(*request));
+            let Position { epoch, index } = env.position;
+            let place = [epoch.0, index.into()].map(u64::to_le_bytes);
+            let check = Digest::of(&[&seed.0, b"position", place.as_flattened()]).short();
+            let mut name = [b'.'; POSITION_BYTES];
+            crate::digits::fill_decimal(&mut name[..EPOCH_DIGITS], epoch.0);
+            crate::digits::fill_decimal(
+                &mut name[EPOCH_DIGITS + 1..][..INDEX_DIGITS],
+                index.into(),
+            );
+            name[POSITION_BYTES - 8..].copy_from_slice(&crate::digits::hex(check)[..8]);
+            name
+        })
+    }
+
+    /// Where a key holds that name.
+    pub(crate) fn position_in(&self, key: &[u8]) -> Option<usize> {
+        let position = self.position.as_ref()?;
+        key.array_windows().position(|part| part == position)
+    }
+
+    /// Notes a sent call, and gives the number of the earlier ones.
+    pub(crate) fn count_sent(&mut self) -> u32 {
+        self.sent_calls += 1;
+        self.sent_calls - 1
+    }
+
+    pub(crate) fn parcel_key(&self) -> Blob {
+        parcel::key_for(self.request, self.tenant_for_timers())
+    }
+
+    /// The seed, if the transaction has rolled or asked for its position.
     pub fn used_seed(&self) -> Option<Digest> {
         self.seed
     }

@@ -1,4 +1,4 @@
-//! Timers: calls that the cluster makes by itself when their time comes.
+//! Timers: calls that the cluster makes by itself when their time comes, or at once if they were [sent](parcel).
 //!
 //! # The idea
 //!
@@ -18,41 +18,50 @@
 //! [tenant](Tenant::for_timers) of their own. So no token's timers wait behind another's.
 //!
 //! A key that depends on `now()` differs in every run, so no transaction could declare it. Setting a timer
-//! therefore writes its entry at time 0. An entry only says "look at this timer": [`Entry::fire`] runs the
+//! therefore writes its entry at time 0. An entry only says "look at this timer": [`Firing::fire`] runs the
 //! timer if it is due, moves the entry if it is not, and drops the entry if the timer is gone.
+//!
+//! An entry's value is the timer's time, and then any [keys] that were declared for it.
 //!
 //! # Invariants
 //!
 //! - Every timer has an entry at or before its due time.
-//! - A procedure writes these rows only by setting and cancelling timers of its own module. So a timer does
+//! - A procedure writes these rows only by setting, sending and cancelling timers of its own module. So a timer does
 //!   nothing that the call which set it could not have done itself.
 
+mod firing;
+pub mod keys;
+pub mod parcel;
+
+pub(crate) use firing::handle;
+pub use firing::{Firing, RAN, handled_procedure};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{
-    Blob, Halt, Row, Tenant, Workspace,
+    AbortCode, Blob, Halt, Row, Tenant, Workspace,
     discovery::Discovery,
     limits,
     message::fingerprint,
-    txn::{Access, Draft, Invalid, Op, Txn, validate_name},
+    txn::{Access, Invalid, Txn, validate_name},
 };
 
 /// Keys hold a queue's number, so this can never change.
 pub const QUEUES: u8 = 16;
 pub const MAX_ARGUMENT_BYTES: usize = 512;
 const STEM: &str = "{lockstep/timers/";
-/// Comes before the procedure's name in a call that handles an entry. No caller can send such a name.
-const HANDLER: &[u8] = b":timer:";
 /// Enough for any time.
-pub const TIME_DIGITS: usize = 20;
-const FIRST_BACKOFF_MS: u64 = 1000;
+const TIME_DIGITS: usize = 20;
+const MAX_SERIAL_BYTES: usize = 48;
 
-/// A procedure and its argument. There is at most one timer for each.
+/// A procedure and its argument. There is at most one timer for each, but for sent calls.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Timer {
     pub module: Blob,
     pub procedure: Blob,
     pub argument: Blob,
+    /// Empty unless it was [sent](parcel): its sender's position, and its number among that one's calls.
+    pub serial: Blob,
 }
 
 /// The value of a timer's row.
@@ -93,6 +102,11 @@ pub fn is_queue(tag: &[u8]) -> bool {
     tag.starts_with(&STEM.as_bytes()[1..])
 }
 
+/// What all the keys of a queue begin with.
+pub fn queue_prefix(queue: u8) -> Blob {
+    format!("{STEM}{queue}}}/").into()
+}
+
 /// What the keys of a queue's timers begin with.
 pub fn timers_prefix(queue: u8) -> Blob {
     format!("{STEM}{queue}}}/call/").into()
@@ -100,10 +114,32 @@ pub fn timers_prefix(queue: u8) -> Blob {
 
 /// What the keys of a queue's entries begin with.
 pub fn entries_prefix(queue: u8, tenant: Tenant) -> Blob {
-    match tenant {
-        Tenant::TIMERS => format!("{STEM}{queue}}}/due/").into(),
-        _ => format!("{STEM}{queue}}}/by/{}/due/", tenant.0).into(),
+    entry_key(queue, tenant, [&[], &[], &[]])
+}
+
+/// That prefix, and then some parts.
+fn entry_key(queue: u8, tenant: Tenant, [a, b, c]: [&[u8]; 3]) -> Blob {
+    let (mut queue_text, mut tenant_text) = (itoa::Buffer::new(), itoa::Buffer::new());
+    let (by, number) = match tenant {
+        Tenant::TIMERS => ("", ""),
+        _ => ("/by/", tenant_text.format(tenant.0)),
+    };
+    let prefix = [STEM, queue_text.format(queue), "}", by, number, "/due/"].map(str::as_bytes);
+    let mut key = SmallVec::<[u8; 128]>::new();
+    prefix.into_iter().chain([a, b, c]).for_each(|part| key.extend_from_slice(part));
+    key[..].into()
+}
+
+/// The tenant in the key of an entry or a parcel, and what follows its prefix.
+fn split_entry_key(key: &[u8]) -> Option<(Tenant, &[u8])> {
+    let (_, mut rest) = split(key.strip_prefix(STEM.as_bytes())?, b'}')?;
+    let mut tenant = Tenant::TIMERS;
+    if let Some((number, after)) = rest.strip_prefix(b"/by/").and_then(|it| split(it, b'/')) {
+        (tenant, rest) = (Tenant(parse_ms(number)?.try_into().ok()?), after);
+    } else {
+        rest = rest.strip_prefix(b"/")?;
     }
+    Some((tenant, rest.strip_prefix(b"due/")?)).filter(|_| tenant.is_of_timers())
 }
 
 /// The same for all tenants but [`Tenant::TIMERS`].
@@ -120,14 +156,19 @@ pub fn tenant_named_in(text: &[u8]) -> Option<Tenant> {
 
 impl Txn {
     /// A caller cannot know its own tenant, so it declares the shared entries of the timers that it sets.
-    /// This puts `tenant`'s in their place.
+    /// This puts `tenant`'s in their place, and the key of its [parcel] in that of the placeholder.
     pub fn declare_entries_of(&mut self, tenant: Tenant) {
+        let request = self.read_write_set.request;
         let permitted = match &mut self.discovery {
             Discovery::Traced(tracing) => tracing.permitted.as_mut(),
             _ => None,
         };
         for accesses in permitted.into_iter().chain([&mut self.read_write_set.accesses]) {
             for access in accesses.iter_mut().filter(|it| it.is_write() && !it.is_range()) {
+                if *access.key == *parcel::PLACEHOLDER.as_bytes() {
+                    *access = Access::write(parcel::key_for(request, tenant));
+                    continue;
+                }
                 let Some(queue) = queue_of(&access.key) else { continue };
                 let shared = entries_prefix(queue, Tenant::TIMERS);
                 let own = entries_prefix(queue, tenant);
@@ -157,6 +198,28 @@ fn parse_ms(digits: &[u8]) -> Option<u64> {
     str::from_utf8(digits).ok()?.parse().ok()
 }
 
+/// Appends some parts as one netstring.
+fn append_field(out: &mut Vec<u8>, parts: &[&[u8]]) {
+    let bytes: usize = parts.iter().map(|it| it.len()).sum();
+    out.reserve(bytes + 8);
+    out.extend_from_slice(itoa::Buffer::new().format(bytes).as_bytes());
+    out.push(b':');
+    parts.iter().for_each(|part| out.extend_from_slice(part));
+    out.push(b',');
+}
+
+fn take_field<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (length, rest) = split(bytes, b':')?;
+    let (field, rest) = rest.split_at_checked(parse_ms(length)?.try_into().ok()?)?;
+    *bytes = rest.strip_prefix(b",")?;
+    Some(field)
+}
+
+fn value_of_entry(due_ms: u64, keys: &[u8]) -> Blob {
+    let separator: &[u8] = if keys.is_empty() { b"" } else { b" " };
+    [due_ms.to_string().as_bytes(), separator, keys].concat().into()
+}
+
 impl Timer {
     pub fn new(module: &[u8], procedure: &[u8], argument: &[u8]) -> Result<Timer, Invalid> {
         if argument.len() > MAX_ARGUMENT_BYTES {
@@ -165,7 +228,7 @@ impl Timer {
         }
         let (module, procedure) = (module.into(), procedure.into());
         validate_name(&module).and(validate_name(&procedure))?;
-        Ok(Timer { module, procedure, argument: argument.into() })
+        Ok(Timer { module, procedure, argument: argument.into(), serial: Blob::default() })
     }
 
     pub fn of_key(key: &[u8]) -> Option<Timer> {
@@ -173,14 +236,34 @@ impl Timer {
         Timer::of_name(name).filter(|timer| *timer.key() == *key)
     }
 
+    /// `MODULE.PROCEDURE`, with `@SERIAL` behind it for a sent call.
+    pub fn title(&self) -> Vec<u8> {
+        let mark: &[u8] = if self.serial.is_empty() { b"" } else { b"@" };
+        [&self.module[..], b".", &self.procedure, mark, &self.serial].concat()
+    }
+
+    /// `name` is a [title](Timer::title).
+    pub fn named(name: &[u8], argument: &[u8]) -> Result<Timer, Invalid> {
+        let invalid = || Invalid(format!("write `{}` as MODULE.PROCEDURE", Blob::from(name)));
+        let (module, rest) = split(name, b'.').ok_or_else(invalid)?;
+        let (procedure, serial) = split(rest, b'@').unwrap_or((rest, b""));
+        let is_plain = |byte: &u8| byte.is_ascii_hexdigit() || *byte == b'.';
+        if serial.len() > MAX_SERIAL_BYTES || !serial.iter().all(is_plain) {
+            return Err(invalid());
+        }
+        Ok(Timer { serial: serial.into(), ..Timer::new(module, procedure, argument)? })
+    }
+
     fn of_name(name: &[u8]) -> Option<Timer> {
-        let (module, rest) = split(name, b'.')?;
-        let (procedure, argument) = split(rest, b'/')?;
-        Timer::new(module, procedure, argument).ok()
+        let (name, argument) = split(name, b'/')?;
+        Timer::named(name, argument).ok()
     }
 
     fn name(&self) -> Vec<u8> {
-        [&self.module[..], b".", &self.procedure, b"/", &self.argument].concat()
+        let mut name = self.title();
+        name.push(b'/');
+        name.extend_from_slice(&self.argument);
+        name
     }
 
     fn queue(&self) -> u8 {
@@ -192,27 +275,40 @@ impl Timer {
     }
 
     pub(crate) fn entry_key(&self, tenant: Tenant, at_ms: u64) -> Blob {
-        let time = format!("{at_ms:0TIME_DIGITS$}/");
-        [&entries_prefix(self.queue(), tenant)[..], time.as_bytes(), &self.name()].concat().into()
+        let mut time = [0; TIME_DIGITS];
+        crate::digits::fill_decimal(&mut time, at_ms);
+        entry_key(self.queue(), tenant, [&time, b"/", &self.name()])
     }
 
     /// Replaces any earlier setting.
     pub fn set(&self, due_ms: u64, workspace: &mut Workspace) -> Result<(), Halt> {
+        self.set_with_keys(due_ms, &[], workspace)
+    }
+
+    /// The same, with the [keys] that the procedure will need.
+    pub fn set_with_keys(
+        &self,
+        due_ms: u64,
+        keys: &[u8],
+        workspace: &mut Workspace,
+    ) -> Result<(), Halt> {
+        keys::check(keys).map_err(|it| Halt::abort(AbortCode::TooLarge, it.0))?;
         // A call may have declared only the shared entry.
         let own = workspace.surroundings.tenant_for_timers();
         let mut tenants = [own, Tenant::TIMERS].into_iter();
         let declared = tenants.find(|&it| workspace.is_declared_written(&self.entry_key(it, 0)));
-        self.put(due_ms.to_string().into(), declared.unwrap_or(own), workspace)
+        self.put(due_ms.to_string().into(), keys, declared.unwrap_or(own), workspace)
     }
 
     pub(crate) fn put(
         &self,
         setting: Blob,
+        keys: &[u8],
         tenant: Tenant,
         workspace: &mut Workspace,
     ) -> Result<(), Halt> {
         let due_ms = Setting::of_value(&setting).due_ms;
-        workspace.set_reserved(&self.entry_key(tenant, 0), Some(due_ms.to_string().into()))?;
+        workspace.set_reserved(&self.entry_key(tenant, 0), Some(value_of_entry(due_ms, keys)))?;
         workspace.set_reserved(&self.key(), Some(setting))
     }
 
@@ -236,88 +332,13 @@ impl Setting {
 
 impl Entry {
     pub fn of_key(key: &[u8]) -> Option<Entry> {
-        let (queue, tenant) = (queue_of(key)?, tenant_named_in(key).unwrap_or(Tenant::TIMERS));
-        let (time, name) = split(key.strip_prefix(&entries_prefix(queue, tenant)[..])?, b'/')?;
+        let (tenant, rest) = split_entry_key(key)?;
+        let (time, name) = split(rest, b'/')?;
         let entry = Entry { tenant, at_ms: parse_ms(time)?, timer: Timer::of_name(name)? };
-        (tenant.is_of_timers() && *entry.key() == *key).then_some(entry)
+        (*entry.key() == *key).then_some(entry)
     }
 
     pub fn key(&self) -> Blob {
         self.timer.entry_key(self.tenant, self.at_ms)
     }
-
-    /// The transaction that looks at the timer. It returns [`RAN`] if it has run the procedure. `later_ms` is
-    /// when the timer is thought to be due, if that is still to come.
-    pub fn fire(&self, later_ms: Option<u64>, nonce: u128) -> Txn {
-        self.handler(Vec::new(), later_ms, nonce)
-    }
-
-    /// The transaction that puts off a timer which is due, because firing has failed. The wait doubles with each failure.
-    pub fn postpone(&self, reason: &str, max_backoff_ms: u64, nonce: u128) -> Txn {
-        let reason = &reason[..reason.floor_char_boundary(limits::MESSAGE_BYTES)];
-        self.handler(vec![reason.into(), max_backoff_ms.to_string().into()], Some(0), nonce)
-    }
-
-    fn handler(&self, more_args: Vec<Blob>, moves_to_ms: Option<u64>, nonce: u128) -> Txn {
-        let Timer { module, procedure, argument } = self.timer.clone();
-        let handler = [HANDLER, &procedure].concat().into();
-        let keys = [self.key(), self.timer.key()];
-        let keys =
-            keys.into_iter().chain(moves_to_ms.map(|ms| self.timer.entry_key(self.tenant, ms)));
-        let args = [vec![argument, self.at_ms.to_string().into()], more_args].concat();
-        let op = Op::Call { module, procedure, args, discover: true };
-        let draft = Draft { id: None, accesses: keys.map(Access::write).collect(), op };
-        let mut txn = draft.seal(nonce).expect("a timer is within the limits");
-        if let Op::Call { procedure, .. } = &mut txn.op {
-            *procedure = handler;
-        }
-        txn
-    }
-}
-
-/// See [`Entry::fire`].
-pub const RAN: &[u8] = b"ran";
-
-/// If this is the name in a call that handles an entry, the timer's procedure.
-#[inline]
-pub fn handled_procedure(name: &[u8]) -> Option<&[u8]> {
-    name.strip_prefix(HANDLER)
-}
-
-/// Runs a transaction from [`Entry::fire`] or [`Entry::postpone`]. `call` runs a procedure of the module.
-#[cold]
-pub(crate) fn handle(
-    (module, procedure, args): (&Blob, &[u8], &[Blob]),
-    workspace: &mut Workspace,
-    call: impl FnOnce(&Blob, &[Blob], &mut Workspace) -> Result<Blob, Halt>,
-) -> Result<Blob, Halt> {
-    const MADE_HERE: &str = "only `Entry::handler` makes such calls";
-    let timer = Timer::new(module, procedure, &args[0]).expect(MADE_HERE);
-    let now_ms = workspace.surroundings.now_ms()?;
-    let tenant = workspace.surroundings.tenant_for_timers();
-    let entry = timer.entry_key(tenant, parse_ms(&args[1]).expect(MADE_HERE));
-    workspace.set_reserved(&entry, None)?;
-    match (workspace.get(&timer.key())?.map(|value| Setting::of_value(value)), &args[2..]) {
-        (None, _) => {}
-        (Some(Setting { due_ms, .. }), _) if due_ms > now_ms => workspace
-            .set_reserved(&timer.entry_key(tenant, due_ms), Some(due_ms.to_string().into()))?,
-        (Some(Setting { mut failures, reason: last, .. }), [reason, max_backoff_ms]) => {
-            // The many tries of an outage must not put off the retry of a first abort.
-            let [last, code] = [last.as_bytes(), reason].map(|it| split(it, b':').map(|it| it.0));
-            if last != code {
-                failures = 0;
-            }
-            let backoff_ms = FIRST_BACKOFF_MS << failures.min(32);
-            let backoff_ms = backoff_ms.min(parse_ms(max_backoff_ms).expect(MADE_HERE));
-            let (due_ms, failures) =
-                (now_ms.saturating_add(backoff_ms), failures.saturating_add(1));
-            let setting = [format!("{due_ms} {failures} ").as_bytes(), reason].concat();
-            timer.put(setting.into(), tenant, workspace)?
-        }
-        (Some(_), _) => {
-            timer.cancel(workspace)?;
-            return call(&timer.procedure, &args[..1], workspace).map(|_| RAN.into());
-        }
-    }
-    Ok(Blob::default())
 }

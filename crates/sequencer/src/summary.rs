@@ -19,7 +19,7 @@ use lockstep_model::{
     PartitionId, Slot, codec,
     log::{Batch, Section},
     message::fingerprint,
-    tag_of,
+    tag_of, timer,
     txn::{AccessKind, Outline},
 };
 
@@ -183,7 +183,8 @@ fn append(outline: &Outline, words: &mut Vec<u32>, changed: &mut Vec<(usize, u64
         let word = words.len() - 1;
         if kind.plain() != AccessKind::Read {
             words[word] |= if is_deposit { DEPOSITS } else { WRITES };
-            if outline.accesses.len() <= MAX_NARROW_KEYS {
+            // A queue of timers must join no contended set, or all its calls would run on that set's host.
+            if outline.accesses.len() <= MAX_NARROW_KEYS && !timer::is_reserved(key) {
                 changed.push((word, fingerprint(key)));
             }
         }

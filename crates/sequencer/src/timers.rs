@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use lockstep_model::{
     Blob, Event, NodeId, Output, Tenant, Time,
     message::{Message, Relayed},
-    timer::{self, Entry, QueueNews, Setting, Timer},
+    timer::{self, Firing, QueueNews, Timer},
     txn::Txn,
 };
 
@@ -41,7 +41,8 @@ const NOTED_INTERVALS: u32 = 600;
 const PATIENT_INTERVALS: u32 = 600;
 /// In each queue.
 const MAX_PATIENT: usize = MAX_UNANSWERED / 4;
-/// In report intervals: how long an entry is left alone if it could not even be postponed.
+/// In report intervals: how long an entry is left alone if it could not even be postponed. A call that has been taken out of its
+/// parcel rests as long, since the replicas that trail still report it.
 const REST_INTERVALS: u32 = 10;
 
 /// In report intervals. An entry that is further ahead will be reported again in time.
@@ -53,7 +54,7 @@ pub struct Timers {
     queues: BTreeMap<(u8, Tenant), Queue>,
     unanswered: BTreeMap<SubmissionId, Attempt>,
     submitted: u64,
-    /// The keys of the entries that have a transaction under way, or are resting.
+    /// The names of the firings that have a transaction under way, or are resting.
     busy: BTreeSet<Blob>,
     resting: VecDeque<(Time, Blob)>,
     /// What to submit in the next turn.
@@ -83,7 +84,7 @@ struct Queue {
 
 struct Attempt {
     queue: u8,
-    entry: Entry,
+    firing: Firing,
     kind: Kind,
     began: Time,
 }
@@ -124,14 +125,11 @@ impl Timers {
             QueueNews::Entries { rows, has_more } => {
                 queue.after = rows.last().filter(|_| has_more).map(|(key, _)| key.clone());
                 (queue.first_ms, queue.ask_from) = (has_more.then_some(0), context.now);
-                for (key, value) in rows {
-                    let entry = Entry::of_key(&key).expect("replicas send only entries");
-                    if self.busy.insert(key) {
-                        let later_ms =
-                            Some(Setting::of_value(&value).due_ms).filter(|&it| it > wall_ms);
-                        let txn = entry.fire(later_ms, nonce(context));
+                for firing in rows.iter().flat_map(|(key, value)| Firing::of_row(key, value)) {
+                    if self.busy.insert(firing.name()) {
+                        let txn = firing.fire(wall_ms, nonce(context));
                         self.ready.push((
-                            Attempt { queue: number, entry, kind: Kind::Fire, began: context.now },
+                            Attempt { queue: number, firing, kind: Kind::Fire, began: context.now },
                             txn,
                         ));
                     }
@@ -157,7 +155,7 @@ impl Timers {
                 } else {
                     TIMEOUT_INTERVALS
                 };
-                let caller = Caller { tenant: attempt.entry.tenant, ..Caller::default() };
+                let caller = Caller { tenant: attempt.firing.entry.tenant, ..Caller::default() };
                 self.unanswered.insert(id, attempt);
                 let timeout = intervals * context.settings.report_interval;
                 let submission =
@@ -208,7 +206,7 @@ impl Timers {
 
     fn queue(&mut self, attempt: &Attempt) -> &mut Queue {
         self.queues
-            .get_mut(&(attempt.queue, attempt.entry.tenant))
+            .get_mut(&(attempt.queue, attempt.firing.entry.tenant))
             .expect("no busy queue is forgotten")
     }
 
@@ -228,13 +226,17 @@ impl Timers {
 
     fn answered(&mut self, attempt: Attempt, answer: Answer, context: &mut Context) {
         use Refusal::{DiskFull, HotKey, OverShare, PartitionUnavailable, Stale};
-        let (key, interval) = (attempt.entry.key(), context.settings.report_interval);
+        let (key, interval) = (attempt.firing.name(), context.settings.report_interval);
         let (fires, began) = (attempt.kind != Kind::Postpone, context.now);
         let (reason, max_backoff_ms) = match answer {
             Answer::Decided(_, Ok(output)) => {
                 let has_run = matches!(output, Output::Value(it) if *it == *timer::RAN);
                 context.counters.add(Event::TimerRan, has_run.into());
-                self.busy.remove(&key);
+                if attempt.firing.is_in_parcel() {
+                    self.resting.push_back((context.now + REST_INTERVALS * interval, key));
+                } else {
+                    self.busy.remove(&key);
+                }
                 return;
             }
             Answer::Refused(OverShare { .. }) => {
@@ -253,7 +255,7 @@ impl Timers {
                 let patient = &mut self.queue(&attempt).patient;
                 if attempt.kind == Kind::Fire && *patient < MAX_PATIENT {
                     *patient += 1;
-                    let txn = attempt.entry.fire(None, nonce(context));
+                    let txn = attempt.firing.fire(u64::MAX, nonce(context));
                     return self
                         .ready
                         .push((Attempt { kind: Kind::FirePatiently, began, ..attempt }, txn));
@@ -267,11 +269,11 @@ impl Timers {
         };
         context.counters.count(Event::TimerFailed);
         tracing::debug!(timer = %key, reason, "a timer is postponed");
-        let Timer { module, procedure, .. } = &attempt.entry.timer;
+        let Timer { module, procedure, .. } = &attempt.firing.entry.timer;
         let note =
             format!("a timer of `{module}.{procedure}` has failed: run lockstep timers --failing");
         self.last_failure = Some((context.now + NOTED_INTERVALS * interval, note));
-        let txn = attempt.entry.postpone(&reason, max_backoff_ms, nonce(context));
+        let txn = attempt.firing.postpone(&reason, max_backoff_ms, nonce(context));
         self.ready.push((Attempt { kind: Kind::Postpone, began, ..attempt }, txn));
     }
 

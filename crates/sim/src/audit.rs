@@ -135,9 +135,9 @@ impl Audit {
                 let ReadWriteSet { allowance, tenant, .. } = run.txn.read_write_set;
                 let mut sent = std::borrow::Cow::Borrowed(sent);
                 let keys = run.txn.read_write_set.accesses.iter().map(|it| &it.key[..]);
-                let mut reserved = keys.filter(|key| is_reserved(key));
-                if let (Op::Call { .. }, Some(own)) = (&sent.op, reserved.find_map(tenant_named_in))
-                {
+                let mut reserved = keys.filter(|key| is_reserved(key)).peekable();
+                if let (Op::Call { .. }, Some(_)) = (&sent.op, reserved.peek()) {
+                    let own = reserved.find_map(tenant_named_in).unwrap_or(Tenant::TIMERS);
                     sent.to_mut().declare_entries_of(own);
                 }
                 let sent = &*sent;

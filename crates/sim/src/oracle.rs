@@ -23,7 +23,7 @@ use crate::{
     id_rules::IdRules,
     log_history::Contents,
     procedures::Procedures,
-    workload::ALARM,
+    workload::{ALARM, UNDER_WAY},
 };
 
 /// Names a copy by its origin, boot, batch number and ordinal.
@@ -34,6 +34,7 @@ type RecordBytes = BTreeMap<u64, usize>;
 
 pub struct Oracle {
     placement: Placement,
+    tags: u64,
     settings: Settings,
     revoked: lockstep_model::revoked::Revoked,
     rows: BTreeMap<Blob, Blob>,
@@ -75,6 +76,10 @@ pub struct Run {
     pub binds_until: u64,
 }
 
+fn touches_timers(txn: &Txn) -> bool {
+    txn.read_write_set.accesses.iter().any(|it| timer::is_reserved(&it.key))
+}
+
 impl Oracle {
     pub fn new(scenario: &Scenario) -> Oracle {
         let (topology, settings) = (scenario.topology, scenario.settings.clone());
@@ -89,6 +94,7 @@ impl Oracle {
         let current = Vec::from_iter(current_rows.iter().map(|&rows| rows + catalog.hash()));
         Oracle {
             placement,
+            tags: scenario.tags,
             slot_record_bytes: BTreeMap::new(),
             copying: Vec::new(),
             former_owners: BTreeSet::new(),
@@ -283,9 +289,35 @@ impl Oracle {
                 binds_until,
             });
         }
+        if runs.iter().any(|it| it.took_effect && touches_timers(&it.txn)) {
+            self.check_calls_under_way();
+        }
         self.hashes.push(self.current.clone());
         self.rows_hashes.push(self.current_rows.clone());
         runs
+    }
+
+    /// Senders add to a ledger and their calls subtract from it. So each holds what the calls in the queues carry.
+    fn check_calls_under_way(&self) {
+        let mut owed = BTreeMap::<String, i64>::new();
+        let queues = self.rows.range(Blob::from("{lockstep/timers/")..);
+        for (key, value) in queues.take_while(|(key, _)| timer::is_reserved(key)) {
+            let is_timer = key.windows(6).any(|it| it == b"/call/");
+            let text = String::from_utf8_lossy(if is_timer { key } else { value });
+            for call in text.split("shop.settle@").skip(1) {
+                let words = Vec::from_iter(call.split_once('/').unwrap().1.split(' '));
+                *owed.entry(words[2].into()).or_default() += words[0].parse::<i64>().unwrap();
+            }
+        }
+        for tag in 0..self.tags {
+            let stem = Blob::from(format!("{{t{tag}}}{UNDER_WAY}"));
+            let ledgers = self.rows.range(stem.clone()..).take_while(|it| it.0.starts_with(&stem));
+            for (ledger, amount) in ledgers {
+                let carried = owed.remove(&ledger.to_string()).unwrap_or(0);
+                assert_eq!(amount.to_number(), Some(carried), "the calls under way for {ledger}");
+            }
+        }
+        assert!(owed.is_empty(), "nobody has sent {owed:?}");
     }
 
     /// Whether an alarm, a timer or an entry of a queue is left that was due by this time.

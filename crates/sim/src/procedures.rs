@@ -4,8 +4,12 @@
 use std::sync::Arc;
 
 use lockstep_model::{
-    AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, limits, message::fingerprint,
-    range::KeyRange, timer::Timer,
+    AbortCode, Blob, Halt, Runtime, Workspace,
+    catalog::Module,
+    limits,
+    message::fingerprint,
+    range::KeyRange,
+    timer::{Timer, keys},
 };
 
 use crate::{cost::Meter, workload::MODULE};
@@ -15,7 +19,7 @@ const CALL_FUEL: u64 = 3600;
 
 pub const TIME_WENT_BACK: &str = "the time went back";
 
-pub const MISFIRED: &str = "a timer rang early, twice, or after it was cancelled";
+pub const MISFIRED: &str = "a timer or a sent call ran early, twice, or after it was cancelled";
 
 pub struct Procedures;
 
@@ -83,6 +87,12 @@ impl Runtime for Procedures {
             (b"buy", [lot, buyer]) => buy(rows, lot, buyer)?,
             (b"arm", [alarm, delay_ms @ ..]) => arm(rows, alarm, delay_ms.first().map(number))?,
             (b"ring", [alarm]) => ring(rows, alarm)?,
+            (b"order", [book, price, ledger, wallet, takes, reverse, delay_ms]) => {
+                let page = KeyRange::first(book, number(takes) as usize);
+                let page = KeyRange { reverse: number(reverse) == 1, write: true, ..page };
+                order(rows, page, price, [ledger, wallet], number(delay_ms))?
+            }
+            (b"settle", [note]) => settle(rows, note)?,
             (b"spin", [key, fuel]) => spin(rows, key, number(fuel))?,
             _ => return Err(Halt::abort(AbortCode::UnknownProcedure, procedure.to_string())),
         };
@@ -300,6 +310,65 @@ fn ring(rows: &mut Workspace, alarm: &[u8]) -> Result<u64, Halt> {
         0 if now_ms < due_ms + 1500 => Err(Halt::abort(AbortCode::Rejected, "not yet")),
         1 if rings % 2 == 0 => arm(rows, alarm, Some(50)),
         _ => Ok(rings.unsigned_abs()),
+    }
+}
+
+/// Takes a page of offers and sends a call for each. If there are too few, it leaves an offer of its own.
+fn order(
+    rows: &mut Workspace,
+    page: KeyRange,
+    price: &Blob,
+    [ledger, wallet]: [&Blob; 2],
+    delay_ms: u64,
+) -> Result<u64, Halt> {
+    let offers = if page.limit == 0 { Vec::new() } else { rows.page(page)? };
+    let due_ms = if delay_ms == 0 { 0 } else { rows.surroundings.now_ms()? + delay_ms };
+    let mut sum = 0;
+    for (key, value) in &offers {
+        rows.set(key, None)?;
+        sum = mix(mix(sum, key), value);
+        post(rows, [ledger, wallet], sum + 1, due_ms)?;
+    }
+    if offers.len() < page.limit.max(1) {
+        let key = [page.prefix, price, b"/", rows.surroundings.position()].concat();
+        rows.add(&key, 1 + sum as i64)?;
+    }
+    match mix(sum, rows.surroundings.position()) % 16 {
+        1 => Err(Halt::abort(AbortCode::Rejected, "it sends nothing after all")),
+        _ => Ok(sum),
+    }
+}
+
+/// Sends an amount to a wallet, and counts it in the ledger meanwhile. It may declare too few keys.
+fn post(
+    rows: &mut Workspace,
+    [ledger, wallet]: [&Blob; 2],
+    amount: u64,
+    due_ms: u64,
+) -> Result<(), Halt> {
+    rows.add(ledger, amount as i64)?;
+    let declared = [(ledger, keys::WRITE), (wallet, keys::DEPOSIT)];
+    let declared = declared.iter().take(amount as usize % 5);
+    let add = |list: Blob, (key, flags): &(&Blob, u32)| keys::with(&list, key, 0, *flags).unwrap();
+    let note = format!("{amount} {due_ms} {ledger} {wallet}");
+    let timer = Timer::new(MODULE.as_bytes(), b"settle", note.as_bytes()).expect("these are names");
+    timer.send(due_ms, &declared.fold(Blob::default(), add), rows)
+}
+
+/// What an order sends. Depending on its amount, it aborts at some times, or sends another.
+fn settle(rows: &mut Workspace, note: &Blob) -> Result<u64, Halt> {
+    let words = Vec::from_iter(note.split(|&byte| byte == b' ').map(Blob::from));
+    let [amount, due_ms, ledger, wallet] = &words[..] else { unreachable!("`post` wrote it") };
+    let (amount, now_ms) = (number(amount), rows.surroundings.now_ms()?);
+    let left = rows.add(ledger, -(amount as i64))?;
+    rows.deposit(wallet, 1)?;
+    if left < 0 || now_ms < number(due_ms) {
+        return Err(Halt::abort(AbortCode::Rejected, MISFIRED));
+    }
+    match amount % 16 {
+        3 if now_ms % 1500 < 500 => Err(Halt::abort(AbortCode::Rejected, "not now")),
+        4 => post(rows, [ledger, wallet], amount + 1, 0).map(|()| 0),
+        _ => Ok(left.unsigned_abs()),
     }
 }
 

@@ -100,7 +100,7 @@ impl Scenario {
     pub fn as_found(seed: u64) -> Scenario {
         let mut scenario = Scenario { moves_slots: false, ..Scenario::draw_with(seed, false) };
         (scenario.kinds[Kind::Page], scenario.kinds[Kind::Alarm]) = (0, 0);
-        scenario.batch_percent = 0;
+        (scenario.kinds[Kind::Order], scenario.batch_percent) = (0, 0);
         scenario
     }
 
@@ -120,6 +120,8 @@ impl Scenario {
             Kind::Gamble => gambles,
             Kind::Page => [0, 0, 4, 30][(seed / 5 % 4) as usize],
             Kind::Alarm => [0, 0, 2, 10][(seed / 7 % 4) as usize],
+            Kind::Order if seed < 1000 => 0,
+            Kind::Order => [0, 4, 0, 0, 0, 30, 0, 0][(seed / 11 % 8) as usize],
             _ => dice.weight(25),
         });
         kinds[Kind::Update] += 1;
@@ -324,6 +326,7 @@ impl Scenario {
                         | Kind::Gamble
                         | Kind::Page
                         | Kind::Alarm
+                        | Kind::Order
                 );
                 u64::from(!is_large && !is_on_fees && !is_special)
             }),

@@ -8,6 +8,7 @@ use lockstep_model::{
     catalog::Revision,
     limits,
     range::KeyRange,
+    timer::parcel::PLACEHOLDER,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 
@@ -59,6 +60,8 @@ pub enum Kind {
     Page,
     /// Sets or cancels a timer.
     Alarm,
+    /// Takes the best offers of a book and sends a call for each, or inserts its own under its position.
+    Order,
 }
 
 pub const MODULE: &str = "shop";
@@ -66,6 +69,8 @@ pub const BULK_PREFIX: &str = "{t1}!bulk/";
 pub const BLIND_SUFFIX: &str = "!blind";
 /// In the keys that say when a timer should ring. Nothing else touches them.
 pub const ALARM: &str = "!alarm/";
+/// In the keys that count what sent calls carry. Nothing else touches them.
+pub const UNDER_WAY: &str = "!under-way/";
 const FEES: &str = "{t1}/fees";
 /// The longest value that a sweep puts there.
 pub(crate) const MAX_FEE_BYTES: u64 = 40_000;
@@ -242,6 +247,7 @@ impl Workload {
                     self.dice.percent(85).then(|| self.dice.spread(1, 3000).to_string().into());
                 call("arm", [alarm].into_iter().chain(delay_ms).collect(), vec![], true)
             }
+            Kind::Order => self.order(),
             Kind::Ballast => {
                 let key = format!("{{t{}}}!ballast", self.tag()).into();
                 update(vec![Mutation::Put(key, vec![b'x'; 5000].into())])
@@ -270,6 +276,30 @@ impl Workload {
             _ => {}
         }
         call("pay", args, accesses, false)
+    }
+
+    /// Books lie among the keys that other requests scan, take and delete.
+    fn order(&mut self) -> Draft {
+        let book = if self.dice.percent(30) { self.hoard_prefix().into() } else { self.prefix() };
+        let ledger =
+            Blob::from(format!("{{t{}}}{UNDER_WAY}{}", self.tag(), self.dice.between(0, 3)));
+        let (takes, reverse) = (self.dice.pick(&[0, 0, 1, 1, 2, 5]), self.dice.percent(30));
+        let delay_ms = if self.dice.percent(15) { self.dice.spread(1, 3000) } else { 0 };
+        let numbers = [takes, reverse.into(), delay_ms].map(|it| it.to_string().into());
+        let mut args = vec![book.clone(), self.number(), ledger.clone(), self.under("coins")];
+        args.extend(numbers);
+        let page =
+            KeyRange { reverse, write: true, ..KeyRange::first(&book, takes.max(1) as usize) };
+        let (page, sends) = (page.access().expect("it is valid"), Access::write(PLACEHOLDER));
+        let mut accesses = vec![page, Access::write(ledger), sends];
+        match self.dice.between(0, 19) {
+            0..3 => return call("order", args, Vec::new(), true),
+            3 => accesses[0] = Access::write(book).as_prefix(),
+            4 => _ = accesses.swap_remove(self.dice.pick(&[0, 2])),
+            5..12 => accesses.push(Access::write(self.key())),
+            _ => {}
+        }
+        call("order", args, accesses, self.dice.percent(10))
     }
 
     fn page(&mut self) -> Draft {

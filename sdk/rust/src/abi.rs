@@ -1,6 +1,6 @@
 //! The host's functions, as docs/procedures.md specifies them.
 
-use crate::Bytes;
+use crate::{Bytes, Keys};
 
 #[link(wasm_import_module = "lockstep")]
 unsafe extern "C" {
@@ -13,6 +13,10 @@ unsafe extern "C" {
     pub safe fn range(prefix: Bytes, after: Option<Bytes>, limit: u32, flags: u32) -> Bytes;
     pub safe fn timer_set(procedure: Bytes, argument: Bytes, due_ms: i64);
     pub safe fn timer_cancel(procedure: Bytes, argument: Bytes);
+    pub safe fn timer_set_with_keys(procedure: Bytes, argument: Bytes, due_ms: i64, keys: Keys);
+    pub safe fn send(procedure: Bytes, argument: Bytes, due_ms: i64, keys: Keys);
+    pub safe fn declare(keys: Keys, key: Bytes, limit: u32, flags: u32) -> Keys;
+    pub safe fn position() -> Bytes;
     pub safe fn now() -> i64;
     pub safe fn random() -> u64;
     pub safe fn random_below(bound: i64) -> i64;

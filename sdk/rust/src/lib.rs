@@ -242,14 +242,70 @@ pub mod db {
     }
 }
 
+/// The keys that a sent call or a timer will need, as in `Keys::NONE.write(a).deposit(b)`. It finds any others by itself.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
+pub struct Keys(u32);
+
+impl Keys {
+    pub const NONE: Keys = Keys(0);
+
+    pub fn read(self, key: impl ToBytes) -> Keys {
+        abi::declare(self, key.to_bytes(), 0, 0)
+    }
+
+    pub fn write(self, key: impl ToBytes) -> Keys {
+        abi::declare(self, key.to_bytes(), 0, 2)
+    }
+
+    pub fn deposit(self, key: impl ToBytes) -> Keys {
+        abi::declare(self, key.to_bytes(), 0, 4)
+    }
+
+    pub fn range(self, prefix: impl ToBytes, limit: u32, reverse: bool) -> Keys {
+        abi::declare(self, prefix.to_bytes(), limit, reverse.into())
+    }
+
+    pub fn range_to_write(self, prefix: impl ToBytes, limit: u32, reverse: bool) -> Keys {
+        abi::declare(self, prefix.to_bytes(), limit, u32::from(reverse) | 2)
+    }
+
+    /// For one that will itself send a call.
+    pub fn send(self) -> Keys {
+        self.write("{lockstep/timers/send}")
+    }
+}
+
+/// If this call commits, the cluster runs `procedure(argument)` of this module exactly once, as a later transaction.
+/// If that aborts, it is tried again. The caller declares a write of `{lockstep/timers/send}`.
+pub fn send(procedure: &str, argument: impl ToBytes, keys: Keys) {
+    send_at(procedure, argument, keys, 0);
+}
+
+/// As [`send`], but not before the time has reached `due_ms`.
+pub fn send_at(procedure: &str, argument: impl ToBytes, keys: Keys, due_ms: i64) {
+    abi::send(procedure.to_bytes(), argument.to_bytes(), due_ms, keys);
+}
+
+/// A name for this call's place in the order, which sorts after those of all earlier calls. A key that holds it
+/// may be put anywhere in a range that the caller has declared as written.
+pub fn position() -> Bytes {
+    abi::position()
+}
+
 /// Calls that the cluster makes by itself. A timer is named by a procedure of this module and one argument.
 /// A call that sets or cancels one needs `discover`.
 pub mod timers {
-    use crate::{ToBytes, abi};
+    use crate::{Keys, ToBytes, abi};
 
     /// Has `procedure(argument)` run once, when the time has reached `due_ms`. It replaces an earlier setting.
     pub fn set(procedure: &str, argument: impl ToBytes, due_ms: i64) {
         abi::timer_set(procedure.to_bytes(), argument.to_bytes(), due_ms);
+    }
+
+    /// As [`set`], with the keys that the procedure will need.
+    pub fn set_with_keys(procedure: &str, argument: impl ToBytes, due_ms: i64, keys: Keys) {
+        abi::timer_set_with_keys(procedure.to_bytes(), argument.to_bytes(), due_ms, keys);
     }
 
     /// Does nothing if there is no such timer.

@@ -22,7 +22,7 @@ use lockstep_model::{
     Surroundings, Tenant, Time, Workspace,
     message::{ReconCall, ReconQuery},
     run_call,
-    txn::{Access, Op},
+    txn::{Access, Op, Request},
 };
 
 use crate::state::{AsOf, LoadGroup, State};
@@ -117,7 +117,11 @@ pub fn advance(
         state,
         runtime,
         is_own: &|access| placement.partition_of(&access.key) == partition,
-        surroundings: &|| Surroundings::new(env, None).of(tenant_for_timers),
+        surroundings: &|request, calls_behind| {
+            // So the keys that a cohort inserts come after all others, and in its order.
+            let position = Position { index: u32::from(u16::MAX) - calls_behind as u32, ..LATEST };
+            Surroundings::new(Env { position, ..env }, request).of(tenant_for_timers)
+        },
         allowance: *allowance,
         room: *room,
         known,
@@ -158,7 +162,7 @@ struct Hop<'a> {
     state: &'a mut State,
     runtime: &'a mut dyn Runtime,
     is_own: &'a dyn Fn(&Access) -> bool,
-    surroundings: &'a dyn Fn() -> Surroundings,
+    surroundings: &'a dyn Fn(Option<Request>, usize) -> Surroundings,
     allowance: Allowance,
     room: Allowance,
     known: &'a mut Vec<(Access, Vec<Row>)>,
@@ -210,7 +214,7 @@ impl Hop<'_> {
         for runs_left in (0..ReconQuery::RUNS_PER_HOP).rev() {
             let mut view = Workspace::recon();
             view.set_allowance(self.allowance);
-            view.surroundings = (self.surroundings)();
+            view.surroundings = (self.surroundings)(call.request, calls_behind);
             given.iter().for_each(|access| self.forecast.give(access, &mut view));
             let named = (&call.module, &call.procedure, &call.args[..]);
             let result = run_call(named, LATEST, &mut view, &self.state.catalog, self.runtime);

@@ -5,16 +5,16 @@
 use std::{collections::BTreeMap, sync::LazyLock};
 
 use lockstep_model::{
-    Allowance, Blob, NodeId, Row, Tenant, Time,
+    Allowance, Blob, NodeId, Row, Size, Tenant, Time,
     message::{Payer, Relayed},
     range::{KeyRange, after_prefix},
-    timer::{self, Entry, QueueNews},
+    timer::{self, Firing, QueueNews},
 };
 
 use super::Running;
 use crate::{context::Context, state::LoadGroup};
 
-/// Its rows are the most entries in one reply.
+/// The most that one reply holds, but for its last row.
 const ALLOWANCE: Allowance = Allowance::at_level(3);
 
 static PREFIXES: LazyLock<Vec<Blob>> = LazyLock::new(|| {
@@ -111,8 +111,8 @@ impl Running {
         let mut first = |prefix: &[u8], after: Option<&[u8]>| {
             let (rows, has_more) =
                 self.entries(KeyRange { after, ..KeyRange::first(prefix, 1) }, u64::MAX);
-            let entry = rows.first().and_then(|it| Entry::of_key(&it.0));
-            let news = entry.map(|it| (it.tenant, QueueNews::First { at_ms: it.at_ms }));
+            let entry = rows.first().and_then(|it| Firing::outline(&it.0));
+            let news = entry.map(|(at_ms, tenant, _)| (tenant, QueueNews::First { at_ms }));
             (news.is_some() || !has_more).then_some(news)
         };
         let prefix = timer::tokens_entries_prefix(queue);
@@ -129,15 +129,19 @@ impl Running {
 
     /// The cached entries of a range up to some time, and whether there may be more. It loads those that are cold.
     fn entries(&mut self, range: KeyRange, until_ms: u64) -> (Vec<Row>, bool) {
-        let mut rows = Vec::new();
+        let (mut rows, mut size, mut is_full) = (Vec::new(), Size::default(), false);
         let walked = self.scheduler.state_mut().cache.walk(range, |key, value| {
-            let Some(entry) = Entry::of_key(key) else { return true };
-            // An admin can put any value, and only a time is of use.
-            let value = value.get(..timer::TIME_DIGITS).unwrap_or(value);
-            rows.extend((entry.at_ms <= until_ms).then(|| (key.into(), value.into())));
-            entry.at_ms <= until_ms && rows.len() < range.limit
+            let Some((at_ms, _, useful_bytes)) = Firing::outline(key) else { return true };
+            if at_ms <= until_ms {
+                // An admin can put any value.
+                let value = value.get(..useful_bytes).unwrap_or(value);
+                rows.push((key.into(), value.into()));
+                size.add(key, value);
+                is_full = size.rows == range.limit || size.exceeds(ALLOWANCE);
+            }
+            at_ms <= until_ms && !is_full
         });
-        let has_more = walked.is_err() || rows.len() == range.limit;
+        let has_more = walked.is_err() || is_full;
         if let Err(load) = walked {
             let group = LoadGroup { loads: vec![load], allowance: ALLOWANCE };
             self.scheduler.request(group, Payer::of_loads(Tenant::TIMERS, ALLOWANCE), None);

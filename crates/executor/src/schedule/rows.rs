@@ -13,7 +13,7 @@ use lockstep_model::{
 use smallvec::{SmallVec, smallvec};
 
 use super::{Need, Task, perform::Performer, task::Run};
-use crate::exchange::ROW_SET_OVERHEAD_BYTES;
+use crate::{exchange::ROW_SET_OVERHEAD_BYTES, state::LoadGroup};
 
 /// About what an encoded record takes besides its outcome.
 pub const RECORD_OVERHEAD_BYTES: usize = 34;
@@ -34,7 +34,7 @@ pub trait Rows {
     fn lent_record(&mut self, performer: &mut Performer, loan: LoanId)
     -> Option<IdempotencyRecord>;
 
-    /// Takes room in the sent log for what the transaction adds to its returns.
+    /// Has the cache learn that the keys which the transaction inserts are absent, and takes room in the sent log for what it adds to its returns.
     fn bill(
         &mut self,
         performer: &mut Performer,
@@ -124,11 +124,17 @@ impl Rows for InPlace {
     #[inline]
     fn bill(
         &mut self,
-        Performer { exchange, workspace, .. }: &mut Performer,
+        Performer { state, exchange, workspace, .. }: &mut Performer,
         task: &Task,
         run @ Run { borrowing, txn, .. }: &Run,
         record: Option<&IdempotencyRecord>,
     ) -> Result<(), Need> {
+        let own = workspace.inserted_keys().filter(|key| run.source_of(key, &mut 0).is_none());
+        let cold = own.enumerate().filter_map(|(at, key)| state.cache.need_or_load(at, key).err());
+        let loads = Vec::from_iter(cold);
+        if !loads.is_empty() {
+            return Err(LoadGroup { loads, allowance: task.allowance() }.into());
+        }
         let inbox = &mut exchange.inbox;
         let loan = |index: usize| task.row_set(borrowing.loans[index].loan);
         if borrowing.loans.iter().any(|used| used.returns()) {

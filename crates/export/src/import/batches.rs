@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow};
 use lockstep_client::Update;
 use lockstep_model::{
     Blob, Tenant, deposit, limits, split_deposits,
-    timer::{Entry, Timer},
+    timer::{Entry, Timer, parcel},
 };
 use tokio::sync::mpsc::Sender;
 use xxhash_rust::xxh3::xxh3_64;
@@ -68,10 +68,11 @@ pub fn cut(file: &Checked, plan: Plan, phase: Phase, streams: &[Sender<Batch>]) 
 
 impl Step {
     fn new(key: &[u8], value: &[u8], phase: Phase) -> Option<Step> {
-        let is_timer = Timer::of_key(key).is_some();
-        let is_of_queue = is_timer || Entry::of_key(key).is_some();
+        let (is_timer, is_parcel) = (Timer::of_key(key).is_some(), parcel::is_key(key));
+        let is_of_queue = is_timer || is_parcel || Entry::of_key(key).is_some();
         let loads_row = phase == if is_of_queue { Phase::Release } else { Phase::Rows };
-        (loads_row || is_timer && phase != Phase::Rows).then(|| Step {
+        let prepares = is_timer && phase != Phase::Rows || is_parcel && phase == Phase::Cancel;
+        (loads_row || prepares).then(|| Step {
             key: key.into(),
             value: value.into(),
             phase,
@@ -95,6 +96,11 @@ impl Step {
             Some((text, amount)) => update.put(key, text).deposit(key, amount),
             None => update.put(key, value),
         };
+        if self.phase == Phase::Cancel && parcel::is_key(key) {
+            // The cluster may have made timers of its calls since.
+            let timers = parcel::calls(value).take(parcel::MAX_CALLS as usize);
+            return timers.fold(update.delete(key), |update, it| update.delete(&*it.timer.key()));
+        }
         let Some(timer) = Timer::of_key(key) else { return load(update) };
         // Of two rows with one key, only the later finds its own hold.
         let held = format!("{HELD_UNTIL_MS} 0 held by import {:x}", xxh3_64(value));

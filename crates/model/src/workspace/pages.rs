@@ -4,11 +4,14 @@
 //! the declared range must be longer by that many rows. That holds even if the key lay far beyond
 //! the page, so that a declaration which works on some data works on all. The longest range will always do,
 //! unless the page needs rows beyond it, which are more than a transaction may read.
+//!
+//! A key that holds the transaction's own [position](crate::Surroundings::position) is new, so no row need be gathered for it. It
+//! may be *inserted* anywhere in a written range, since that locks its whole tag.
 
 use std::collections::BTreeMap;
 
 use super::{Cell, Contents, Halt};
-use crate::{AbortCode, Blob, Row, limits, range::KeyRange, txn::Access};
+use crate::{AbortCode, Blob, Row, explicit_tag, limits, range::KeyRange, timer, txn::Access};
 
 #[derive(Debug, Default)]
 pub(super) struct Pages {
@@ -16,6 +19,7 @@ pub(super) struct Pages {
     declared: Vec<(Access, Option<Blob>)>,
     /// The keys that pages have given, each with whether it may be written. They need no access of their own.
     given: BTreeMap<Blob, bool>,
+    inserted: Vec<Blob>,
 }
 
 impl Pages {
@@ -59,6 +63,37 @@ impl Contents {
             Some(_) => self.declare_range(access, rows),
             None => self.declare_prefix(access, rows),
         }
+    }
+
+    /// Allows the write of a key that has the transaction's position `at` this place. Failing a range that holds
+    /// it, the run wants the range of all that comes before, which is the same in every run.
+    pub(super) fn insert(&mut self, key: &[u8], at: usize) -> Result<(), Halt> {
+        let invalid = |why: &str| Halt::abort(AbortCode::UndeclaredKey, why);
+        if timer::is_reserved(key) {
+            return Err(invalid("a timer's argument cannot hold the call's position: use `send`"));
+        } else if explicit_tag(&key[..at]).is_none() {
+            return Err(invalid("a key can hold the call's position only behind a whole `{tag}`"));
+        }
+        let holds = |it: &&Access| {
+            it.is_range() && it.is_write() && it.stem().len() <= at && it.covers(key)
+        };
+        let declared = self.pages.iter().flat_map(|it| &it.declared).map(|it| &it.0).find(holds);
+        let permitted = self.trace.iter().flat_map(|it| it.permitted_ranges());
+        let known = declared.or_else(|| permitted.chain(self.touched.iter().flatten()).find(holds));
+        let widest = KeyRange { prefix: &key[..at], write: true, ..KeyRange::default() };
+        let range = KeyRange { limit: 1, ..known.and_then(Access::range).unwrap_or(widest) };
+        let allowed = declared.is_some() || self.writable.covers(range.prefix);
+        let access = range.access().map_err(|it| invalid(&it.0))?;
+        self.touch(&access.key, allowed, |_| access.clone())?;
+        self.pages.get_or_insert_default().inserted.push(key.into());
+        Ok(())
+    }
+
+    /// The changes to keys that no declared access has looked up. Call it before [`Contents::changes`].
+    #[inline]
+    pub fn inserted_keys(&self) -> impl Iterator<Item = &Blob> {
+        let inserted = self.pages.iter().flat_map(|it| &it.inserted);
+        inserted.filter(|&key| self.created.contains_key(key))
     }
 
     /// The first rows of a range, in its direction. There are fewer than its limit only if it has no more.

@@ -1,12 +1,13 @@
-//! Timers through particular faults. The simulator checks that none rings early or twice.
+//! Timers and sent calls through particular faults. The simulator checks that none rings early or twice.
 
 use lockstep_model::{
     Blob, NodeId, Output, PartitionId, Placement, Tenant, Topology, Zone,
-    timer::{Entry, Timer},
+    range::KeyRange,
+    timer::{Entry, Timer, parcel::PLACEHOLDER},
     txn::{Access, Draft, Op},
 };
 use lockstep_sequencer::{Answer, Wait};
-use lockstep_sim::{MS, SECOND, Scenario, World};
+use lockstep_sim::{Kind, MS, SECOND, Scenario, World};
 
 const TOPOLOGY: Topology = Topology { lanes: 1, partitions: 3 };
 
@@ -140,4 +141,56 @@ fn timers_run_while_their_lanes_leader_cannot_reach_any_replica() {
     alarms.iter().for_each(|alarm| arm(&mut world, alarm, 0));
     world.run_for(5 * SECOND);
     assert!(world.sequencer_status(leader).unwrap().lane_leader && have_rung(&mut world, &alarms));
+}
+
+/// The oracle holds the ledgers against the calls in the queues after each epoch, and demands that all of them run.
+#[test]
+fn sent_calls_run_once_and_inserted_keys_arrive_through_a_seeds_faults() {
+    for seed in 314_000_000..314_000_012 {
+        let mut scenario = Scenario::draw(seed);
+        scenario.kinds[Kind::Order] = 30;
+        World::play(scenario);
+    }
+}
+
+#[test]
+fn a_book_goes_on_while_its_makers_partition_is_down_and_they_are_paid_afterwards() {
+    let placement = Placement::from(TOPOLOGY);
+    let home = placement.partition_of(b"{t0}");
+    let wallets = (0..).map(|number| Blob::from(format!("{{maker{number}}}/coins")));
+    let wallet = wallets.into_iter().find(|it| placement.partition_of(it) != home).unwrap();
+    let (dead, ledger) = (placement.partition_of(&wallet), Blob::from("{t0}!under-way/0"));
+    let mut world =
+        World::new(Scenario { request_gap_us: 1000 * SECOND, ..Scenario::calm(4, TOPOLOGY) });
+    world.demand_serving();
+    world.demand_module();
+    Zone::ALL.into_iter().for_each(|zone| world.crash(NodeId::Replica(dead, zone), 60 * SECOND));
+    world.run_for(5 * SECOND);
+
+    let (mut taken, mut refused) = (0, 0);
+    for takes in ["0", "1"].repeat(30) {
+        let book = KeyRange { write: true, ..KeyRange::first(b"{t0}/book/", 1) };
+        let mut accesses = vec![book.access().unwrap(), Access::write(ledger.clone())];
+        accesses.extend((takes == "1").then(|| Access::write(PLACEHOLDER)));
+        let args = ["{t0}/book/".into(), "7".into(), ledger.clone(), wallet.clone()];
+        let args = args.into_iter().chain([takes, "0", "0"].map(Blob::from)).collect();
+        let op =
+            Op::Call { module: "shop".into(), procedure: "order".into(), args, discover: false };
+        let txn = world.seal(Draft { id: None, accesses, op });
+        let id = world.submit(TOPOLOGY.sequencers().next().unwrap(), &txn, Wait::Outcome, SECOND);
+        world.run_for(100 * MS);
+        world.demand("it is answered", |world| world.answer(id).is_some());
+        match world.answer(id).unwrap() {
+            Answer::Decided(_, outcome) => taken += usize::from(takes == "1" && outcome.is_ok()),
+            // Its parcel's queue is on that partition.
+            Answer::Refused(_) if takes == "1" => refused += 1,
+            other => panic!("{other:?}"),
+        }
+    }
+    assert!(taken > refused, "{taken} were taken, and {refused} refused");
+    world.settle();
+    let rows = commit(&mut world, vec![Access::read(wallet), Access::read(ledger)], Op::Read);
+    let Output::Rows(rows) = rows else { panic!("it is a read") };
+    let [paid, under_way] = [0, 1].map(|at| rows[at].1.to_number().unwrap());
+    assert!(paid >= taken as i64 && under_way == 0, "{rows:?}");
 }
