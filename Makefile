@@ -84,7 +84,7 @@ test-rust: all-targets previous-program rocksdb-reader
 # The clients, the API's descriptions and the documents' examples, against real clusters. They mostly wait, so two to eight run at once.
 test-clients: all-targets previous-program rocksdb-reader
 	@tools/setup.sh curl dpkg go node postgres prometheus python typescript wasm
-	examples/marketplace/check-build.sh
+	examples/check-build.sh marketplace exchange
 	clients/generate.sh --check
 	cd clients/go && go test ./...
 	cd clients/typescript && npm run --silent prepare && npm test

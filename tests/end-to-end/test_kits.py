@@ -67,8 +67,8 @@ fn arm(args: Args) {
 }
 fn post(args: Args) {
     let key = text!(args.at(0), position());
-    let keys = Keys::NONE.write(key).deposit("{rings}");
-    send("ring", key, keys.read("{a}").range("{b}", 1, true).range_to_write("{c}", 2, false).send());
+    let keys = Keys::NONE.write(key).deposit("{rings}").read("{a}");
+    send("ring", key, keys.range("{b}", 1, true).range_to_write("{c}", 2, false).send());
     send_at("ring", "{later}", Keys::NONE, now() + 200);
     timers::set_with_keys("ring", "{keyed}", now() + 200, Keys::NONE.write("{keyed}"));
     db::put(text!(key, "/note"), 1);

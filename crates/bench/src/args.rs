@@ -8,6 +8,7 @@ use crate::market::{Inventory, MAX_ITEMS};
 use crate::shares::Share;
 
 const REALISM: &str = "Realistic traffic";
+const EXCHANGE: &str = "An exchange";
 const FLEET: &str = "Several machines";
 const GENERATOR: &str = "The generator";
 
@@ -102,7 +103,7 @@ pub struct Args {
     /// Attempts a second to buy a listing, through reconnaissance.
     #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
     pub buy_rate: f64,
-    /// The share of buys that come from 500 returning wallets.
+    /// The share of buys, and of the exchange's calls, that come from 500 returning wallets.
     #[arg(long, default_value_t = 0.0, value_parser = share, help_heading = REALISM)]
     pub buy_bots: f64,
     /// Make the drop's 100 bots a fifth of those returning wallets.
@@ -162,6 +163,16 @@ pub struct Args {
     /// Send every request, even while the cluster asks the client to slow down.
     #[arg(long, help_heading = REALISM)]
     pub unthrottled: bool,
+
+    /// Orders a second in one order book, by as many traders as there are players.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = EXCHANGE)]
+    pub order_rate: f64,
+    /// Buys a second of the cheapest lot in one shop. A tenth more lots are listed.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = EXCHANGE)]
+    pub cheapest_rate: f64,
+    /// Each second, check 1,000 traders and the payments under way to them, in one wide read.
+    #[arg(long, help_heading = EXCHANGE)]
+    pub audit: bool,
 
     /// Be generator I of N, counting from 0. Give them all the same other flags.
     #[arg(long, value_name = "I/N", requires = "run", help_heading = FLEET)]

@@ -39,7 +39,7 @@ impl Problems {
         self.first.truncate(PROBLEMS_KEPT);
     }
 
-    fn unless(&mut self, holds: bool, problem: String) {
+    pub fn unless(&mut self, holds: bool, problem: String) {
         if !holds {
             self.add(problem);
         }

@@ -205,6 +205,11 @@ impl Stage<'_> {
             Op::Claim { buyer, drop } => [player(buyer), key(&names.drop_key(drop))][..].into(),
             Op::View(ref wallets) => wallets.iter().map(|known| player(known.player)).collect(),
             Op::Scan(known) => [player(known.player)][..].into(),
+            Op::Exchange(order) => {
+                let exchange = &names.exchange;
+                [key(&exchange.trader(order.trader)), key(&exchange.under(order.action, b""))][..]
+                    .into()
+            }
             Op::ViewFees { .. } => [fees()][..].into(),
             Op::Sweep { payee, .. } => [player(payee), fees()][..].into(),
             Op::List { seller: who, listing, .. }

@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
     check::Problems,
+    exchange,
     market::{self, Deal, Item, Known, Names, Op, Player, Seeded, parse, words},
     shares::Share,
 };
@@ -103,6 +104,9 @@ pub struct Books {
     pub reads_checked: u64,
     pub repeats_checked: u64,
     pub problems: Problems,
+    /// Only their own share needs them.
+    #[serde(skip)]
+    pub exchange: Vec<exchange::Outcome>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -128,6 +132,7 @@ impl Books {
         self.reads_checked += other.reads_checked;
         self.repeats_checked += other.repeats_checked;
         self.problems.merge(other.problems);
+        self.exchange.extend(other.exchange);
     }
 }
 
@@ -215,6 +220,9 @@ impl Ledger {
     /// Enters an operation's fate, once: its outcome, or a refusal of every copy.
     pub fn settle(&self, op: &Op, serial: u64, answer: &Answer, books: &mut Books) {
         let understood = match answer {
+            Answer::Committed(done) if let Op::Exchange(order) = *op => {
+                return books.exchange.push((done.position, order, done.result[..].into()));
+            }
             Answer::Committed(done) => self.commit(op, serial, &done.result, books).is_some(),
             Answer::Aborted(_, reason) => {
                 self.undo(op, books);
@@ -242,6 +250,7 @@ impl Ledger {
     /// Returns `None` if no correct database could have given this result.
     fn commit(&self, op: &Op, serial: u64, result: &[u8], books: &mut Books) -> Option<()> {
         match *op {
+            Op::Exchange(_) => unreachable!("the engine judges these"),
             Op::Trade { deal, .. } if deal.price == market::RUINOUS_PRICE => return None,
             Op::Trade { deal, fee } => {
                 let fee = if fee { market::FEE } else { 0 };
@@ -324,7 +333,7 @@ impl Ledger {
             Op::Trade { ref deal, .. } => undo_deal(deal),
             Op::Swap(ref deals) => deals.iter().for_each(undo_deal),
             Op::Claim { buyer, .. } | Op::Buy { buyer, .. } => drop(self.release(buyer, 0)),
-            Op::View(_) | Op::Scan(_) | Op::Cancel { .. } => {}
+            Op::View(_) | Op::Scan(_) | Op::Cancel { .. } | Op::Exchange(_) => {}
             Op::ViewFees { at_least } => books.fees_free += at_least,
             Op::Sweep { payee, amount } => {
                 drop(self.release(payee, 0));
@@ -382,6 +391,7 @@ fn may_abort(op: &Op, message: &str) -> bool {
         Op::Trade { .. } | Op::Swap(_) => &["not enough coins"],
         Op::Claim { .. } => &["sold out", "not enough coins"],
         Op::View(_) | Op::Scan(_) | Op::ViewFees { .. } | Op::Sweep { .. } => &[],
+        Op::Exchange(_) => &[],
         Op::List { .. } => &["listing is open"],
         Op::Cancel { .. } => &["listing is not open", "not the seller"],
         Op::Buy { .. } => &["listing is not open", "same player", "not enough coins"],

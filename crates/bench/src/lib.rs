@@ -9,6 +9,7 @@ mod census;
 mod check;
 mod cpu;
 mod crowd;
+mod exchange;
 mod generator;
 mod ledger;
 mod market;
@@ -143,6 +144,7 @@ struct Results {
     breakdown: Breakdown,
     generator_cpu_s: f64,
     threads: u32,
+    exchange: Option<exchange::Summary>,
 }
 
 impl Run {
@@ -157,9 +159,12 @@ impl Run {
         deployed.context("cannot deploy the marketplace")
     }
 
-    /// Makes the run's drops, fee wallet, large items and the crowd's items.
+    /// Makes the run's drops, fee wallet, exchange, large items and the crowd's items.
     async fn furnish(&self) -> Result<Books> {
         let (args, names) = (&self.args, &self.ledger.names);
+        if exchange::is_used(args) {
+            names.exchange.open(self.cluster(), exchange::traders(args)).await?;
+        }
         if args.my_share().index == 0 {
             for (drop, name) in names.drops.iter().enumerate() {
                 let open = Call::new("marketplace.open_drop").arg(name).number(args.drop_stock);
@@ -234,10 +239,12 @@ impl Run {
                 None
             }
         };
-        let (server_cpu, generator_cpu) = tokio::join!(server_cpu, self.watch(measured));
+        let (server_cpu, generator_cpu, audits) =
+            tokio::join!(server_cpu, self.watch(measured), self.audit(measured));
         for generator in generators {
             books.merge(generator.await??);
         }
+        let exchange = self.judge_exchange(audits, books).await;
         let (watched, problems) = match watchers {
             Some(watchers) => watchers.check().await?,
             None => Default::default(),
@@ -245,6 +252,7 @@ impl Run {
         books.problems.merge(problems);
         Ok(Results {
             watched,
+            exchange,
             tally: std::mem::take(&mut *lock(&self.tally)),
             evidence: Evidence::default(),
             server_cpu,
@@ -252,6 +260,31 @@ impl Run {
             generator_cpu_s: generator_cpu.as_secs_f64(),
             threads: self.threads,
         })
+    }
+
+    async fn audit(&self, measured: Instant) -> Vec<exchange::Audit> {
+        let (Run { args, ledger, .. }, mut audits) = (self, Vec::new());
+        let end = measured + Duration::from_secs(args.seconds.into());
+        let mut seconds = tokio::time::interval_at(measured.into(), Duration::from_secs(1));
+        while args.audit
+            && exchange::is_used(args)
+            && seconds.tick().await.max(Instant::now().into()) < end.into()
+        {
+            audits
+                .extend(ledger.names.exchange.audit(self.cluster(), exchange::traders(args)).await);
+        }
+        audits
+    }
+
+    async fn judge_exchange(
+        &self,
+        audits: Vec<exchange::Audit>,
+        Books { exchange: outcomes, problems, .. }: &mut Books,
+    ) -> Option<exchange::Summary> {
+        let traders = exchange::is_used(&self.args).then(|| exchange::traders(&self.args))?;
+        let (exchange, seen) = (&self.ledger.names.exchange, (std::mem::take(outcomes), audits));
+        let judged = exchange.judge(self.cluster(), traders, seen, problems).await;
+        judged.map_err(|it| problems.add(format!("could not check the exchange: {it:#}"))).ok()
     }
 
     /// Shows the measured window as it passes, and gives the CPU time that this process spent in it.
@@ -287,6 +320,8 @@ impl Run {
                 }
                 results.generator_cpu_s += other.generator_cpu_s;
                 results.threads += other.threads;
+                let both = results.exchange.into_iter().chain(other.exchange);
+                results.exchange = both.reduce(exchange::Summary::merge);
             }),
             Err(error) => {
                 results.evidence.partial = true;
@@ -324,8 +359,16 @@ impl Run {
     }
 
     async fn conclude(&self, results: Results) -> Report {
-        let Results { tally, watched, evidence, server_cpu, breakdown, generator_cpu_s, threads } =
-            results;
+        let Results {
+            tally,
+            watched,
+            evidence,
+            server_cpu,
+            breakdown,
+            generator_cpu_s,
+            threads,
+            exchange,
+        } = results;
         let (check, topology) = (self.check(evidence).await, self.population.placement.topology());
         let generator =
             GeneratorReport::new(threads, generator_cpu_s, &tally.pace, self.args.seconds);
@@ -343,6 +386,7 @@ impl Run {
             generator,
             watches: watched.report(),
             check,
+            exchange,
             partitions: topology.partitions,
             lanes: topology.lanes,
             args: self.args.clone(),

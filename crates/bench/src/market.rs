@@ -8,6 +8,8 @@ use lockstep_model::Placement;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::exchange::{Exchange, Order};
+
 pub const MODULE: &[u8] = include_bytes!("../../../examples/marketplace/marketplace.wasm");
 
 pub const START_COINS: i64 = 1_000_000_000;
@@ -77,6 +79,7 @@ pub enum Op {
     List { seller: Player, listing: u32, item: Item, price: i64 },
     Cancel { seller: Player, listing: u32 },
     Buy { buyer: Player, listing: u32 },
+    Exchange(Order),
 }
 
 pub fn join(parts: &[&[u8]]) -> Text {
@@ -160,12 +163,13 @@ pub struct Names {
     /// The run and the share.
     own: String,
     crowd_prefix: bool,
+    pub exchange: Exchange,
 }
 
 impl Names {
     pub fn new(run: &str, share: u32) -> Names {
         let (drops, own) = (vec![run.as_bytes().into()], format!("{run}.{share}"));
-        Names { run: run.into(), drops, own, crowd_prefix: false }
+        Names { run: run.into(), drops, exchange: Exchange::named(&own), own, crowd_prefix: false }
     }
 
     /// Whether a crowd's trade also declares the items that its buyer was seeded with, as a prefix.
@@ -234,6 +238,10 @@ impl Names {
             Op::View(ref wallets) => return view(wallets.iter().map(|it| decimal(it.player))),
             Op::ViewFees { .. } => return view([self.fee_wallet()]),
             Op::Scan(Known { player, .. }) => return scan(player),
+            Op::Exchange(order) => {
+                let tag = join(&[b"{", &self.exchange.trader(order.trader), b"}"]);
+                return Request::from(self.exchange.call(order)).id(id(&tag));
+            }
             Op::Trade { deal: deal @ Deal { item: Some(Item::Crowd(_)), .. }, fee }
                 if self.crowd_prefix =>
             {

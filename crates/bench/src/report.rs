@@ -25,6 +25,8 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) watches: Option<crate::watchers::WatchReport>,
     pub(crate) check: CheckReport,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) exchange: Option<crate::exchange::Summary>,
     pub(crate) partitions: u16,
     pub(crate) lanes: u16,
     pub(crate) args: Args,
@@ -274,6 +276,9 @@ impl fmt::Display for Report {
             "generator  {cpu_s:.1} CPU-seconds, {late} ms late at p99, seed {}",
             self.args.seed
         )?;
+        if let Some(exchange) = self.exchange {
+            writeln!(f, "exchange   {exchange}")?;
+        }
         if !check.replicas_missing.is_empty() {
             writeln!(f, "no hash    {}", check.replicas_missing.join(", "))?;
         }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Args, crowd,
+    exchange::{self, Action},
     ledger::{Books, Ledger},
     market::{self, Deal, Inventory, Item, Known, Op, Player},
     population::{Population, draw, running_total},
@@ -55,10 +56,14 @@ pub enum Class {
     Stray,
     CrowdScan,
     CrowdView,
+    /// These three are calls of the [exchange].
+    Order,
+    Cheapest,
+    Lot,
 }
 
 /// Each class's rate for the whole run.
-pub fn rates(args: &Args) -> [(Class, f64); 16] {
+pub fn rates(args: &Args) -> [(Class, f64); 19] {
     let fee_read_rate = if args.fee + args.fee_rate > 0.0 { FEE_READ_RATE } else { 0.0 };
     [
         (Class::Trade, args.rate),
@@ -77,6 +82,9 @@ pub fn rates(args: &Args) -> [(Class, f64); 16] {
         (Class::Stray, args.stray_rate),
         (Class::CrowdScan, args.crowd_scans),
         (Class::CrowdView, args.crowd_views),
+        (Class::Order, args.order_rate),
+        (Class::Cheapest, args.cheapest_rate),
+        (Class::Lot, args.cheapest_rate * exchange::LOTS_PER_BUY),
     ]
 }
 
@@ -215,8 +223,18 @@ impl<'a> Drawer<'a> {
             Class::CrowdView => {
                 Op::View((0..CROWD_VIEW_WALLETS).map(|_| self.known_member(at)).collect())
             }
+            Class::Order if self.rng.bool() => self.exchange(Action::Buy),
+            Class::Order => self.exchange(Action::Sell),
+            Class::Cheapest => self.exchange(Action::BuyCheapest),
+            Class::Lot => self.exchange(Action::List),
             Class::Repeat | Class::Apart => unreachable!("these are drawn as other classes"),
         })
+    }
+
+    fn exchange(&mut self, action: Action) -> Op {
+        let traders = exchange::traders(self.args);
+        let among = if self.chance(self.args.buy_bots) { BUY_BOTS as u32 } else { traders };
+        Op::Exchange(exchange::draw(self.rng.u32(..among.min(traders)), action, &mut self.rng))
     }
 
     fn price(&mut self) -> i64 {

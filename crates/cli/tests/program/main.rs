@@ -13,6 +13,7 @@ mod delay;
 mod disks;
 #[cfg(target_arch = "x86_64")]
 mod engines;
+mod exchange;
 mod explaining;
 mod exports;
 mod feeds;
