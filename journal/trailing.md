@@ -54,7 +54,25 @@ With three pipelines, a wrong loan spoiled one replica of its host, which the ot
 
 So an epoch is vouched for in the whole cluster or not at all, checkpoints wait for that, and an alarm sends every replica back. The wait is bounded, since a partition with one replica vouches for nothing.
 
-Not covered: a wrong renewal whose loan is right, a flip in a sequencer, an active replica that dies between a wrong loan and its report, a report that is lost while the replica keeps its sequencer, and a second wrong loan within 10 s of an alarm. Change logs keep what was written before the alarm.
+### When the lender cannot report
+
+That comparison needs the report of the very replica that is wrong. It missed a lender that dies within 60 ms, a lost report, a wrong renewal whose loan is right, a wrong copy sent on request, and a second wrong loan within 10 s of an alarm.
+
+| Considered | Why not |
+|---|---|
+| The lender's leader sums what it forwards | It often shares a machine with the lender, and dies with it. Large row sets and resent ones pass it by |
+| The borrower's sequencers compare repeats, since a hedge sends the same row sets again | An idle lender is not hedged in time, and followers would need a table of every row set |
+| Borrowers report a sum for each lender | With 200 partitions that is about one number for each loan |
+| **All that is made in an epoch, by most of each partition's replicas, must equal all that is taken** | Built: `dispatch/conservation.rs` |
+
+That costs one more hash of each row set at its receiver, and about 11 bytes an epoch in each report. No frame is added. In the stories the alarm comes 135 to 160 ms after the loan.
+Alarms are now numbered, so the next may follow at once.
+
+The sum does not say who was wrong, and it waits for every partition. So the comparison of digests stays: it is sooner, and names the culprit.
+We first deleted the repeat of reports to a new dispatcher as needless. The culprit then stayed unknown, and lent its row again in the replay.
+
+Not covered by the sum: an epoch with pooled deposits, or with a loan that leaves rows out, since sound replicas then take other bytes than were made. Nor the first of two copies of a loan that was dropped for lack of room.
+Change logs keep what was written before the alarm. A checkpoint that other work needs waits at most 150 ms, which can be less than the sum takes.
 
 ## Wrong guesses
 

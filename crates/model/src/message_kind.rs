@@ -74,7 +74,7 @@ impl Message {
             | Message::Order(Order::Checkpoint { .. })
             | Message::Down(Down::WantCheckpoint(_))
             | Message::Up(Up::Checkpoint { .. } | Up::Reclaims(_))
-            | Message::Order(Order::Vouched(_) | Order::Alarm(_))
+            | Message::Order(Order::Vouched(_) | Order::Alarm { .. })
             | Message::Down(Down::Alarm(_))
             | Message::Tokens(_) => Kind::Status,
             Message::Down(Down::Slices(_) | Down::Active(_) | Down::Vouched(_)) => Kind::Slices,

@@ -129,12 +129,16 @@ impl MoveId {
     }
 }
 
+#[inline]
+pub fn is_page(id: LoanId) -> bool {
+    id.loan >= MoveId(0).page(id.epoch).loan
+}
+
 /// What all replicas' copies of an encoded row set have in common. That leaves out a page's second row, which
 /// holds records that each replica may have evicted.
 #[inline]
 pub fn fingerprint_of_copy(id: LoanId, row_set: &[u8]) -> u64 {
-    let is_page = id.loan >= MoveId(0).page(id.epoch).loan;
-    match is_page.then(|| codec::decode::<RowSet>(row_set).ok()?.rows.into_iter().next()?.1) {
+    match is_page(id).then(|| codec::decode::<RowSet>(row_set).ok()?.rows.into_iter().next()?.1) {
         Some(Some(page)) => fingerprint(&page),
         _ => fingerprint(row_set),
     }

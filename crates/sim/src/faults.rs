@@ -140,7 +140,16 @@ impl World {
     }
 
     pub fn withhold_digests(&mut self, span_us: Micros) {
-        self.network.digests_withheld_until = self.now + span_us;
+        self.network.digests_withheld = (None, self.now + span_us);
+    }
+
+    pub fn withhold_digests_of(&mut self, replica: NodeId, span_us: Micros) {
+        self.network.digests_withheld = (Some(replica), self.now + span_us);
+    }
+
+    /// Flips a bit of this value in the next renewal that holds it. The loan that its sender makes is right.
+    pub fn spoil_renewal(&mut self, value: &'static [u8]) {
+        self.network.renewal_spoiled = Some(value);
     }
 
     /// The story is about to have a [rotten row](World::rot_row) lent and used. Replicas may be wrong for this long.

@@ -2,7 +2,11 @@
 //! one-way. A link sends one message at a time, at its bandwidth, so a large message holds up
 //! those behind it.
 
-use lockstep_model::{PartitionId, Topology, log::Batch, message::StatusBroadcast};
+use lockstep_model::{
+    NodeId, PartitionId, Topology,
+    log::Batch,
+    message::{RowSetRun, RowSets, StatusBroadcast},
+};
 
 use crate::{
     MS, Micros, SECOND, Scenario, Seen, Tally,
@@ -19,9 +23,11 @@ pub struct Network {
     distance_us: Micros,
     /// A further delay on every link, and its end.
     pub detour: (Micros, Micros),
+    /// Until then, no digest arrives from that replica, or from any.
+    pub digests_withheld: (Option<NodeId>, Micros),
+    /// A bit flips in the next renewal that holds this value.
+    pub renewal_spoiled: Option<&'static [u8]>,
     /// A sequencer to which all news of epochs is lost, and until when.
-    /// Until then, no digest of a replica's output arrives.
-    pub digests_withheld_until: Micros,
     pub epochs_withheld: Option<(usize, Micros)>,
 }
 
@@ -36,6 +42,18 @@ pub struct Link {
 }
 
 impl Network {
+    pub fn spoil_renewal(&mut self, row_sets: &mut RowSets) {
+        let Some(value) = self.renewal_spoiled else { return };
+        let all = row_sets.runs().flat_map(RowSetRun::iter);
+        let renewals = all.filter(|it| it.0.renewed().is_some());
+        let found = renewals.flat_map(|it| it.1.windows(value.len())).find(|it| *it == value);
+        if let Some(place) = found.map(|it| it.as_ptr().addr() - row_sets.encoded.as_ptr().addr()) {
+            let mut spoiled = row_sets.encoded.to_vec();
+            spoiled[place] ^= 1;
+            (row_sets.encoded, self.renewal_spoiled) = (spoiled.into(), None);
+        }
+    }
+
     pub fn new(nodes: usize, scenario: &Scenario, streams: &mut Streams) -> Network {
         let Scenario { link_us, distance_us, weather, costs, .. } = *scenario;
         let link = |number| {
@@ -52,7 +70,8 @@ impl Network {
             distance_us,
             detour: (0, 0),
             epochs_withheld: None,
-            digests_withheld_until: 0,
+            digests_withheld: (None, 0),
+            renewal_spoiled: None,
         }
     }
 

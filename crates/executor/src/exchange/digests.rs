@@ -7,22 +7,38 @@ use std::collections::BTreeMap;
 use lockstep_model::{
     Epoch,
     message::{OutputDigest, fingerprint},
-    moves::fingerprint_of_copy,
+    moves::{fingerprint_of_copy, is_page},
     slice::LoanId,
 };
 
+use super::turnovers::Turnovers;
+
 #[derive(Default)]
 pub struct OutputDigests {
+    pub turnovers: Turnovers,
     /// The epochs up to here began before the last restart, so their sums lack some terms.
-    pub partial_through: Epoch,
+    partial_through: Epoch,
     sums: BTreeMap<Epoch, OutputDigest>,
 }
 
 impl OutputDigests {
+    pub fn begin_after(&mut self, admitted: Epoch) {
+        self.partial_through = admitted;
+        self.turnovers.forget_through(admitted);
+    }
+
     #[inline]
     pub fn add_row_set(&mut self, id: LoanId, encoded: &[u8]) {
-        let sum = &mut self.of(id.epoch).row_sets;
-        *sum = sum.wrapping_add(fingerprint_of_copy(id, encoded).rotate_left(id.loan.0));
+        let (term, sum) = (term_of(id, encoded), &mut self.of(id.epoch).row_sets);
+        *sum = sum.wrapping_add(term);
+        self.turnovers.add_made(id, term);
+    }
+
+    /// Adds a run of the row sets that the inbox has taken.
+    pub fn add_taken(&mut self, run: &[u8]) {
+        for (id, encoded) in LoanId::each(run).filter(|it| !is_page(it.0)) {
+            self.turnovers.add_taken(id, term_of(id, encoded));
+        }
     }
 
     #[inline]
@@ -53,4 +69,9 @@ impl OutputDigests {
         });
         finished.filter(|(epoch, _)| *epoch > self.partial_through).collect()
     }
+}
+
+#[inline]
+fn term_of(id: LoanId, encoded: &[u8]) -> u64 {
+    fingerprint_of_copy(id, encoded).rotate_left(id.loan.0)
 }

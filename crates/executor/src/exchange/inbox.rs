@@ -102,6 +102,8 @@ pub struct Inbox {
     pub renewals: Renewals,
     /// A run of the row sets that have come since the [archive](crate::repair::Archive) last took them.
     pub taken: Vec<u8>,
+    /// Those that it has dropped after it took them, since the [turnovers](super::turnovers) were last told.
+    pub dropped: Vec<LoanId>,
     /// Tasks whose row set has come.
     pub woken: Vec<TaskId>,
     /// Of the row sets that their senders keep only until this partition's next checkpoint.

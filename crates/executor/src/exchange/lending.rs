@@ -127,6 +127,10 @@ impl Exchange {
         sent: Sent,
         outgoing: &mut Outgoing,
     ) {
+        if left_out > 0 {
+            // A renewal has the rows that the loan leaves out.
+            self.digests.turnovers.note_inexact(id);
+        }
         let is_small =
             self.encoded.len() <= self.tuning.max_renewed_bytes.min(self.max_whole_bytes);
         if sent == Sent::Renewal && is_small && left_out == 0 {
@@ -147,6 +151,7 @@ impl Exchange {
         if self.is_pooled(id, used) {
             let sum = RowSet::decode(&self.encoded).expect(ENCODED).rows.pop();
             let amount = sum.map(|(_, sum)| amount_of(sum.as_deref()));
+            self.digests.turnovers.note_inexact(id);
             self.sent_log.add_to_pool(used.home, id, amount, &self.tuning);
         } else {
             self.send_return(used.home, id, outgoing);

@@ -94,6 +94,7 @@ mod proxy_loans;
 mod renewals;
 mod reply;
 mod sent_log;
+mod turnovers;
 
 use inbox::Inbox;
 pub use inbox::{Ask, Holding, Needs, Route, Wanted};

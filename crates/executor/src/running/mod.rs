@@ -244,7 +244,8 @@ impl Running {
             previews: Default::default(),
         };
         running.scheduler.state_mut().cache.at_once.store = Some(store);
-        running.scheduler.exchange_mut().digests.partial_through = running.admitted();
+        let admitted = running.admitted();
+        running.scheduler.exchange_mut().digests.begin_after(admitted);
         running.note_receipts();
         running.cross_into_era(context);
         running

@@ -14,7 +14,7 @@ use lockstep_model::{
 };
 
 use super::Running;
-use crate::{context::Context, job::Work};
+use crate::{context::Context, exchange::Exchange, job::Work};
 
 /// While checkpoints limit the throughput, waiting adds at most this fraction to the time between two.
 const MAX_WAIT_DIVISOR: u32 = 8;
@@ -63,7 +63,10 @@ impl Vouching {
 impl Running {
     /// Call it before the archive takes this turn's row sets.
     pub(super) fn note_borrowing(&mut self) {
-        if !self.scheduler.exchange().inbox.taken.is_empty() {
+        let Exchange { inbox, digests, .. } = self.scheduler.exchange_mut();
+        inbox.dropped.drain(..).for_each(|id| digests.turnovers.note_dropped(id));
+        if !inbox.taken.is_empty() {
+            digests.add_taken(&inbox.taken);
             self.vouching.borrowed_through = self.admitted();
         }
     }
@@ -106,9 +109,11 @@ impl Running {
             let history = &self.scheduler.hash_history;
             let (open, complete) =
                 (Vec::from_iter(history.sums().open().map(|it| it.0)), history.complete());
-            let by_epoch = self.scheduler.exchange_mut().digests.take_finished(open.into_iter());
+            let digests = &mut self.scheduler.exchange_mut().digests;
+            let by_epoch = digests.take_finished(open.into_iter());
+            let turnovers = digests.turnovers.take_through(complete);
             let (was_active, is_unproven) = (self.vouching.was_active, self.probation.is_some());
-            let mut report = Digests { by_epoch, complete, was_active, is_unproven };
+            let mut report = Digests { by_epoch, complete, turnovers, was_active, is_unproven };
             self.vouching.keep_and_repeat(&mut report, self.subscription.dispatcher(), context);
             context.send(self.subscription.dispatcher(), Up::Digests(report));
             self.vouching.reported_at = now;

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 pub use consensus::{Consensus, Custody, RaftKind, RaftMessage, RecoveryResponse, Registry};
-pub use digests::{Digests, OutputDigest};
+pub use digests::{Digests, MAX_COMPARED_EPOCHS, OutputDigest, Turnover, Vouched};
 pub use gates::{Ask, Class, Flow, GateId, Grant, Hot, Pace};
 pub use health::{Claim, DiskState, HealthIssue, Payer, ReceiptUse, StuckLocks};
 pub use recon::{LeaseStep, ReconCall, ReconQuery, TagLease, Trip};
@@ -244,10 +244,13 @@ pub enum Order {
     Clock(Clock),
     /// Some replicas' [`Up::Digests`], passed on to the other members of their lane.
     Digests(Vec<((PartitionId, Zone), Digests)>),
-    /// Goes with each regular status broadcast: two replicas of each of the lane's partitions agree up to here.
-    Vouched(Epoch),
-    /// A wrong row set was found this long ago, and may have spread.
-    Alarm(Duration),
+    /// Goes with each regular status broadcast.
+    Vouched(Vouched),
+    /// A wrong row set was found this long ago, and may have spread. So many alarms came just before it.
+    Alarm {
+        age: Duration,
+        earlier: u32,
+    },
 }
 
 /// A sequencer's clocks. The monotonic one bounds the pace of log time, and shows how old news can be.

@@ -43,7 +43,7 @@ pub struct PathTuning {
     pub wait_for_vouching: Duration,
     /// After an alarm, no replica runs for this long. By then no sequencer has a row set from before it.
     pub quarantine: Duration,
-    /// An alarm is repeated for this long, and no other is raised meanwhile.
+    /// An alarm is repeated for this long.
     pub alarm_lasts: Duration,
     /// How long a replica that has been outvoted is the last to be made active.
     pub distrust: Duration,

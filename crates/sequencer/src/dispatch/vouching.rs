@@ -9,26 +9,31 @@
 //! do. If its row sets were wrong and it was active, nobody knows how far they have spread. The sequencer then raises
 //! an *alarm*, and every replica of the cluster replays from its checkpoint.
 //!
-//! A lost report leaves its epochs unchecked.
+//! That finds the culprit, but needs its report. If that never comes, the wrong row set still breaks the
+//! [conservation](super::conservation) of its epoch, which raises the alarm too.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
     Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
-    message::{Digests, Down, Message, Order, OutputDigest, Relayed},
+    message::{Digests, Down, MAX_COMPARED_EPOCHS, Message, Order, OutputDigest, Relayed, Vouched},
 };
 
-use super::Dispatcher;
+use super::{
+    Dispatcher,
+    conservation::{Nets, Turnovers, total},
+};
 use crate::{context::Context, path::Urgency};
 
-/// The digests that a replica which is behind can still be compared with.
-const MAX_KEPT_EPOCHS: usize = 1024;
+/// A wrong row set that has been stored would come up in every replay. So of the replays that follow each other, only so many are added up.
+const MAX_CHECKED_REPLAYS: u32 = 3;
 
 /// For one partition.
 #[derive(Default)]
 pub struct Ledger {
     /// By zone, until all three agree: each replica's digest, and whether it was active.
     digests: BTreeMap<Epoch, [Option<(OutputDigest, bool)>; 3]>,
+    turnovers: Turnovers,
     /// By zone.
     complete: [Epoch; 3],
     /// By zone. Such a replica vouches for nothing, and sides with nobody.
@@ -45,6 +50,11 @@ pub struct Vouching {
     by_lane: BTreeMap<LaneId, Epoch>,
     pub through: Epoch,
     has_disputes: bool,
+    nets: Nets,
+    /// The last epoch whose net this sequencer has told.
+    told: Epoch,
+    /// The number of active partitions, and the head when that changed. Earlier epochs may have other terms.
+    partitions: (u16, Epoch),
     /// The reports that the lane's other members have yet to get, and when the first came.
     unsent: Vec<((PartitionId, Zone), Digests)>,
     unsent_since: Time,
@@ -52,15 +62,35 @@ pub struct Vouching {
 }
 
 struct Alarm {
-    raised_at: Time,
+    /// When this sequencer heard of it, and its age then. It may be older than this process's clock.
+    heard: (Time, Duration),
     is_own: bool,
     next_repeat: Time,
+    /// How many came before it, each while the last one was still repeated.
+    earlier: u32,
+}
+
+impl Alarm {
+    fn age(&self, now: Time) -> Duration {
+        now - self.heard.0 + self.heard.1
+    }
+}
+
+impl Vouching {
+    /// Whether what comes now may have been sent before the last alarm.
+    fn is_stale(&self, context: &Context) -> bool {
+        let quarantine = context.tuning.path.quarantine;
+        self.alarm.as_ref().is_some_and(|it| it.age(context.now) < quarantine / 2)
+    }
 }
 
 impl Ledger {
     fn hear(&mut self, zone: Zone, report: Digests, now: Time) {
         self.is_unproven[zone.index()] = report.is_unproven;
         self.complete[zone.index()] = if report.is_unproven { Epoch(0) } else { report.complete };
+        if !report.is_unproven {
+            self.turnovers.hear(zone, &report.turnovers, report.complete);
+        }
         for (epoch, digest) in report.by_epoch {
             let all = self.digests.entry(epoch).or_default();
             all[zone.index()] = Some((digest, report.was_active));
@@ -72,7 +102,7 @@ impl Ledger {
                 _ => {}
             }
         }
-        while self.digests.len() > MAX_KEPT_EPOCHS && self.dispute.is_none() {
+        while self.digests.len() > MAX_COMPARED_EPOCHS && self.dispute.is_none() {
             self.digests.pop_first();
         }
     }
@@ -168,38 +198,78 @@ impl Dispatcher {
         report: Digests,
         context: &Context,
     ) {
-        let is_stale = |it: &Alarm| context.now < it.raised_at + context.tuning.path.quarantine / 2;
         if let Some(fed) = self.partitions.get_mut(&partition)
-            && !self.vouching.alarm.as_ref().is_some_and(is_stale)
+            && !self.vouching.is_stale(context)
         {
             fed.ledger.hear(zone, report, context.now);
             self.vouching.has_disputes |= fed.ledger.dispute.is_some();
         }
     }
 
-    /// The epoch up to which this lane's partitions are vouched for. One on standby lends nothing.
-    pub fn vouched(&self, context: &Context) -> Epoch {
-        let ledgers = context.placement.fed_by(self.lane).filter_map(|it| self.partitions.get(&it));
-        ledgers.map(|fed| fed.ledger.vouched()).min().unwrap_or(self.assembled)
+    /// What to tell all sequencers of this lane's partitions. One on standby lends nothing.
+    pub fn vouch(&mut self, head: Epoch, context: &Context) -> Vouched {
+        let active = || context.placement.fed_by(self.lane);
+        let vouched = |partition| Some(self.partitions.get(&partition)?.ledger.vouched());
+        let through = active().filter_map(vouched).fold(self.assembled, Epoch::min);
+        let Vouching { told, partitions, .. } = &mut self.vouching;
+        if partitions.0 != context.placement.topology().partitions {
+            *partitions = (context.placement.topology().partitions, head);
+        }
+        let after = through.back(MAX_COMPARED_EPOCHS as u64).max(*told).max(partitions.1);
+        *told = through.max(*told);
+        let net = |epoch| {
+            let take = |it| self.partitions.get_mut(&it)?.ledger.turnovers.take_net(Epoch(epoch));
+            total(active().map(take))
+        };
+        Vouched { through, nets: (after.0 + 1..=through.0).map(net).collect() }
     }
 
-    pub fn hear_vouched(&mut self, lane: LaneId, epoch: Epoch, context: &Context) {
-        let Vouching { by_lane, through, .. } = &mut self.vouching;
+    pub fn hear_vouched(&mut self, lane: LaneId, vouched: Vouched, context: &mut Context) {
+        if self.vouching.is_stale(context) {
+            return;
+        }
+        let Vouching { by_lane, through, nets, .. } = &mut self.vouching;
+        let lanes = usize::from(context.topology.lanes);
+        if let Some(epoch) = nets.hear((lane, lanes), &vouched.nets, vouched.through) {
+            tracing::error!(%epoch, "replicas took other row sets than their senders should have made");
+            context.counters.count(Event::CopiesDiffered);
+            return self.raise_alarm(context.now);
+        }
         let known = by_lane.entry(lane).or_default();
-        *known = epoch.max(*known);
-        if by_lane.len() == usize::from(context.topology.lanes) {
+        *known = vouched.through.max(*known);
+        if by_lane.len() == lanes {
             *through = *by_lane.values().min().expect("there is a lane");
         }
     }
 
+    /// Clocks drift, so an alarm's age tells it from a repeat only once the raiser of the last one has stopped.
+    pub fn hear_alarm(&mut self, age: Duration, earlier: u32, context: &Context) {
+        let repeated_for = context.tuning.path.alarm_lasts / 2;
+        let is_past =
+            |last: &Alarm| last.earlier < earlier || last.age(context.now) > age + repeated_for;
+        if self.vouching.alarm.as_ref().is_none_or(is_past) {
+            let heard = (context.now, age);
+            self.start_over(Alarm { heard, is_own: false, next_repeat: context.now, earlier });
+        }
+    }
+
+    fn raise_alarm(&mut self, now: Time) {
+        let earlier = self.vouching.alarm.as_ref().map_or(0, |last| last.earlier + 1);
+        let heard = (now, Duration::ZERO);
+        self.start_over(Alarm { heard, is_own: true, next_repeat: now, earlier });
+    }
+
     /// Replicas will make other row sets than they have, so all that rests on the old ones is forgotten.
-    pub fn hear_alarm(&mut self, raised_at: Time, is_own: bool) {
-        if self.vouching.alarm.is_none() {
-            self.vouching.alarm = Some(Alarm { raised_at, is_own, next_repeat: raised_at });
-            for fed in self.partitions.values_mut() {
-                fed.ledger = Ledger { outvoted: fed.ledger.outvoted, ..Ledger::default() };
-                fed.proxy = Default::default();
-            }
+    fn start_over(&mut self, alarm: Alarm) {
+        self.vouching = Vouching {
+            told: if alarm.earlier < MAX_CHECKED_REPLAYS { Epoch(0) } else { self.assembled },
+            alarm: Some(alarm),
+            partitions: self.vouching.partitions,
+            ..Vouching::default()
+        };
+        for fed in self.partitions.values_mut() {
+            fed.ledger = Ledger { outvoted: fed.ledger.outvoted, ..Ledger::default() };
+            fed.proxy = Default::default();
         }
     }
 
@@ -212,19 +282,20 @@ impl Dispatcher {
             }
         }
         let now = context.now;
-        self.vouching.alarm.take_if(|it| now - it.raised_at > context.tuning.path.alarm_lasts);
+        self.vouching.alarm.take_if(|it| it.age(now) > context.tuning.path.alarm_lasts);
         if has_spread {
-            self.hear_alarm(now, true);
+            self.raise_alarm(now);
         }
         let Some(alarm) = self.vouching.alarm.as_mut().filter(|it| context.is_due(it.next_repeat))
         else {
             return;
         };
         alarm.next_repeat = now + context.tuning.sequencer.status.heartbeat_interval / 2;
-        let age = now - alarm.raised_at;
+        let age = alarm.age(now);
         // The raiser stops first, or the others would take a late repeat for a new alarm.
         if alarm.is_own && age < context.tuning.path.alarm_lasts / 2 {
-            context.topology.sequencers().for_each(|to| context.send(to, Order::Alarm(age)));
+            let order = Order::Alarm { age, earlier: alarm.earlier };
+            context.topology.sequencers().for_each(|to| context.send(to, order.clone()));
         }
         for subscriber in self.partitions.values().flat_map(|fed| &fed.subscribers).flatten() {
             context.send(subscriber.node, Down::Alarm(age));

@@ -93,14 +93,14 @@ impl Sequencer {
         if change.is_none() && member.is_some_and(|it| it.group.is_leader()) {
             self.echoes.lead(&self.context);
         }
-        let vouched = self.dispatcher.vouched(&self.context);
+        let vouched = regular.then(|| self.dispatcher.vouch(broadcast.head, &self.context));
         for node in self.context.topology.sequencers() {
             self.context.send(node, Order::StatusBroadcast(broadcast.clone()));
-            if regular {
+            if let Some(vouched) = &vouched {
                 let head = change.unwrap_or(broadcast.head);
                 let clock = self.echoes.clock_for(node, head, &self.context);
                 self.context.send(node, Order::Clock(clock));
-                self.context.send(node, Order::Vouched(vouched));
+                self.context.send(node, Order::Vouched(vouched.clone()));
             }
         }
         let context = &mut self.context;

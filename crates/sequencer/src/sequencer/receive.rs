@@ -220,8 +220,10 @@ impl Sequencer {
                     self.dispatcher.hear_digests(replica, report, context);
                 }
             }
-            (Order::Vouched(epoch), _) => self.dispatcher.hear_vouched(from_lane, epoch, context),
-            (Order::Alarm(age), _) => self.dispatcher.hear_alarm(context.now.before(age), false),
+            (Order::Vouched(vouched), _) => {
+                self.dispatcher.hear_vouched(from_lane, vouched, context)
+            }
+            (Order::Alarm { age, earlier }, _) => self.dispatcher.hear_alarm(age, earlier, context),
             (Order::Late { late_us }, _) => context.tick.correct(late_us),
             (Order::Subscribe, _) => {
                 let until = context.now + context.tuning.path.lease;
