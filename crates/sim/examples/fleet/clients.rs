@@ -41,12 +41,15 @@ pub struct Clients {
     next_number: u64,
     /// Requests that have been refused, and when to send each again.
     retries: VecDeque<(f64, u64)>,
+    does_retry: bool,
     /// Earlier requests have been looked at for a hedge.
     hedged_up_to: u64,
     hedge_credit: f64,
     usual_wait_us: f64,
     outbox: BTreeMap<usize, Vec<(SubmissionId, Submission)>>,
     pub ended: Vec<Ended>,
+    /// By class: the commits that were heard of while the run was measured.
+    pub committed: [u64; 3],
     pub events: BTreeMap<&'static str, u64>,
 }
 
@@ -92,11 +95,13 @@ impl Clients {
             pending: BTreeMap::new(),
             next_number: 1,
             retries: VecDeque::new(),
+            does_retry: !options.no_retries,
             hedged_up_to: 0,
             hedge_credit: 0.0,
             usual_wait_us: 0.0,
             outbox: BTreeMap::new(),
             ended: Vec::new(),
+            committed: [0; 3],
             events: BTreeMap::new(),
         }
     }
@@ -147,8 +152,10 @@ impl Clients {
             let wait_us = match answer {
                 Answer::Decided(_, Ok(_)) => now - request.due_at,
                 Answer::Refused(refusal) if refusal.retryable() => {
-                    if request.copies.is_empty() {
-                        self.retries.push_back((now + BACK_OFF_US, number));
+                    match (request.copies.is_empty(), self.does_retry) {
+                        (true, true) => self.retries.push_back((now + BACK_OFF_US, number)),
+                        (true, false) => self.end(number, NEVER),
+                        (false, _) => {}
                     }
                     self.count(refusal.code(), now);
                     continue;
@@ -156,6 +163,7 @@ impl Clients {
                 _ => NEVER,
             };
             if wait_us < NEVER {
+                self.committed[request.class as usize] += u64::from(self.window.contains(&now));
                 self.usual_wait_us += (wait_us - self.usual_wait_us) / 4096.0;
             }
             self.end(number, wait_us);

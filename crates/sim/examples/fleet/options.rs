@@ -44,6 +44,9 @@ pub struct Options {
     /// Claims a second, all on one key
     #[arg(long, default_value_t = 0.0, help_heading = "Load")]
     pub drop: f64,
+    /// A refused request fails, and is not sent again. Use it for more load than the cluster can take
+    #[arg(long, help_heading = "Load")]
+    pub no_retries: bool,
     #[arg(long, default_value_t = 1_000_000, help_heading = "Load")]
     pub players: usize,
     /// Seconds at 3% of the load before the run, in which the cluster chooses its leaders

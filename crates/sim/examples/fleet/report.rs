@@ -34,6 +34,14 @@ pub fn print(world: &mut World) {
     if options.drop > 0.0 {
         println!("claims {}", waits(&|it| it.class == Class::Claim));
     }
+    if options.no_retries {
+        let rate = |it: u64| it as f64 * f64::from(options.thin) / options.seconds;
+        let [local, crossing, claims] = clients.committed.map(rate);
+        let waits = waits(&|it| it.wait_us < NEVER);
+        println!(
+            "commits/s: {local:.0} local, {crossing:.0} crossing, {claims:.0} claims | {waits}"
+        );
+    }
     if options.fail.is_some() {
         let start = options.window().start;
         let second = |second| waits(&|it| ((it.due_at - start) / 1e6) as u32 == second);
