@@ -23,7 +23,7 @@ use super::{
     Dispatcher,
     conservation::{Nets, Turnovers, total},
 };
-use crate::{context::Context, path::Urgency};
+use crate::{context::Context, epochs::Chain, path::Urgency};
 
 /// A wrong row set that has been stored would come up in every replay. So of the replays that follow each other, only so many are added up.
 const MAX_CHECKED_REPLAYS: u32 = 3;
@@ -53,8 +53,8 @@ pub struct Vouching {
     nets: Nets,
     /// The last epoch whose net this sequencer has told.
     told: Epoch,
-    /// The number of active partitions, and the head when that changed. Earlier epochs may have other terms.
-    partitions: (u16, Epoch),
+    /// The placement's version, if it is known, and the head when that changed. Earlier epochs may have other partitions.
+    placed: (Option<u32>, Epoch),
     /// The reports that the lane's other members have yet to get, and when the first came.
     unsent: Vec<((PartitionId, Zone), Digests)>,
     unsent_since: Time,
@@ -207,15 +207,17 @@ impl Dispatcher {
     }
 
     /// What to tell all sequencers of this lane's partitions. One on standby lends nothing.
-    pub fn vouch(&mut self, head: Epoch, context: &Context) -> Vouched {
+    pub fn vouch(&mut self, chain: &Chain, context: &Context) -> Vouched {
         let active = || context.placement.fed_by(self.lane);
         let vouched = |partition| Some(self.partitions.get(&partition)?.ledger.vouched());
         let through = active().filter_map(vouched).fold(self.assembled, Epoch::min);
-        let Vouching { told, partitions, .. } = &mut self.vouching;
-        if partitions.0 != context.placement.topology().partitions {
-            *partitions = (context.placement.topology().partitions, head);
+        let Vouching { told, placed, .. } = &mut self.vouching;
+        let version = chain.config_of(chain.head()).map(|it| it.placement.version());
+        let version = version.filter(|&it| it == context.placement.version());
+        if version.is_none() || version != placed.0 {
+            *placed = (version, chain.head().epoch);
         }
-        let after = through.back(MAX_COMPARED_EPOCHS as u64).max(*told).max(partitions.1);
+        let after = through.back(MAX_COMPARED_EPOCHS as u64).max(*told).max(placed.1);
         *told = through.max(*told);
         let net = |epoch| {
             let take = |it| self.partitions.get_mut(&it)?.ledger.turnovers.take_net(Epoch(epoch));
@@ -264,7 +266,7 @@ impl Dispatcher {
         self.vouching = Vouching {
             told: if alarm.earlier < MAX_CHECKED_REPLAYS { Epoch(0) } else { self.assembled },
             alarm: Some(alarm),
-            partitions: self.vouching.partitions,
+            placed: self.vouching.placed,
             ..Vouching::default()
         };
         for fed in self.partitions.values_mut() {

@@ -93,7 +93,7 @@ impl Sequencer {
         if change.is_none() && member.is_some_and(|it| it.group.is_leader()) {
             self.echoes.lead(&self.context);
         }
-        let vouched = regular.then(|| self.dispatcher.vouch(broadcast.head, &self.context));
+        let vouched = regular.then(|| self.dispatcher.vouch(&self.chain, &self.context));
         for node in self.context.topology.sequencers() {
             self.context.send(node, Order::StatusBroadcast(broadcast.clone()));
             if let Some(vouched) = &vouched {
