@@ -34,13 +34,6 @@ impl OutputDigests {
         self.turnovers.add_made(id, term);
     }
 
-    /// Adds a run of the row sets that the inbox has taken.
-    pub fn add_taken(&mut self, run: &[u8]) {
-        for (id, encoded) in LoanId::each(run).filter(|it| !is_page(it.0)) {
-            self.turnovers.add_taken(id, term_of(id, encoded));
-        }
-    }
-
     #[inline]
     pub fn add_result(&mut self, epoch: Epoch, encoded: &[u8], is_evicted: bool) {
         let digest = self.of(epoch);
@@ -69,6 +62,12 @@ impl OutputDigests {
         });
         finished.filter(|(epoch, _)| *epoch > self.partial_through).collect()
     }
+}
+
+/// What a row set adds to the [`Turnovers`] of its receiver.
+#[inline]
+pub fn taken_term_of(id: LoanId, encoded: &[u8]) -> u32 {
+    if is_page(id) { 0 } else { term_of(id, encoded) as u32 }
 }
 
 #[inline]

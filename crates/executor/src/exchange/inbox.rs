@@ -42,7 +42,7 @@ use room::{Offer, Pool, is_small};
 use shelves::Shelves;
 use smallvec::SmallVec;
 
-use super::renewals::Renewals;
+use super::{digests::taken_term_of, renewals::Renewals};
 use crate::{prefetch::Burst, schedule::TaskId};
 
 const ENCODED: &str = "a replica encoded this";
@@ -102,14 +102,12 @@ pub struct Inbox {
     pub renewals: Renewals,
     /// A run of the row sets that have come since the [archive](crate::repair::Archive) last took them.
     pub taken: Vec<u8>,
-    /// Those that it has dropped after it took them, since the [turnovers](super::turnovers) were last told.
-    pub dropped: Vec<LoanId>,
     /// Tasks whose row set has come.
     pub woken: Vec<TaskId>,
     /// Of the row sets that their senders keep only until this partition's next checkpoint.
     pub used_bytes: usize,
-    /// Of the used row sets of unfinished epochs, which a checkpoint would not yet free.
-    used_in_open_epochs: BTreeMap<Epoch, usize>,
+    /// Of the used row sets of unfinished epochs, which a checkpoint would not yet free, and the sum of their terms.
+    used_in_open_epochs: BTreeMap<Epoch, (usize, u32)>,
 }
 
 struct Awaited {
@@ -224,6 +222,7 @@ impl Inbox {
             if id == sent_as {
                 let mut holding = self.spare();
                 holding.row_set.decode_over(bytes).expect(ENCODED);
+                holding.term = taken_term_of(id, bytes);
                 id.append_to(&mut self.taken, bytes);
                 self.hold(id, holding, Some(place));
             } else {
@@ -321,10 +320,13 @@ impl Inbox {
     #[inline]
     fn deliver(&mut self, id: LoanId, row_set: RowSet) {
         let place = self.awaited.get_index_of(&id);
-        if place.is_some() {
-            codec::with_encoded(&row_set, |encoded| id.append_to(&mut self.taken, encoded));
-        }
         let mut holding = self.spare();
+        if place.is_some() {
+            codec::with_encoded(&row_set, |encoded| {
+                holding.term = taken_term_of(id, encoded);
+                id.append_to(&mut self.taken, encoded)
+            });
+        }
         holding.row_set = row_set;
         self.hold(id, holding, place);
     }
@@ -373,7 +375,8 @@ impl Inbox {
 
     #[inline]
     pub fn count_as_used(&mut self, id: LoanId, holding: &Holding) {
-        *self.used_in_open_epochs.entry(id.epoch).or_default() += holding.bytes();
+        let (bytes, sum) = self.used_in_open_epochs.entry(id.epoch).or_default();
+        (*bytes, *sum) = (*bytes + holding.bytes(), sum.wrapping_add(holding.term));
     }
 
     #[inline]
@@ -384,9 +387,11 @@ impl Inbox {
         }
     }
 
-    /// Notes that all the tasks of an epoch have finished.
-    pub fn close_epoch(&mut self, epoch: Epoch) {
-        self.used_bytes += self.used_in_open_epochs.remove(&epoch).unwrap_or(0);
+    /// Notes that all the tasks of an epoch have finished. Gives the sum of its row sets' terms.
+    pub fn close_epoch(&mut self, epoch: Epoch) -> u32 {
+        let (bytes, sum) = self.used_in_open_epochs.remove(&epoch).unwrap_or_default();
+        self.used_bytes += bytes;
+        sum
     }
 
     #[inline]

@@ -148,7 +148,7 @@ impl Exchange {
 
     /// Notes that all the tasks of an epoch have finished.
     pub fn close_epoch(&mut self, epoch: Epoch) {
-        self.inbox.close_epoch(epoch);
+        self.digests.turnovers.set_taken(epoch, self.inbox.close_epoch(epoch));
         self.sent_renewals.close_epoch(epoch);
     }
 }

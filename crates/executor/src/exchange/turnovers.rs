@@ -3,7 +3,7 @@
 //! `sequencer/src/dispatch/conservation.rs` explains the check. A loan counts alike whether it came whole or was put
 //! together from a renewal. A move's pages are left out, since the move compares hashes of its own.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use lockstep_model::{
     Epoch,
@@ -18,8 +18,6 @@ pub struct Turnovers {
     after: Epoch,
     /// Of the epochs that follow.
     open: VecDeque<Turnover>,
-    /// How often each of these row sets has been dropped, and so will be taken again.
-    dropped: BTreeMap<LoanId, u32>,
 }
 
 impl Turnovers {
@@ -30,17 +28,11 @@ impl Turnovers {
         }
     }
 
-    #[inline]
-    pub fn add_taken(&mut self, id: LoanId, term: u64) {
-        if let Some(drops) = self.dropped.remove(&id) {
-            self.dropped.extend((drops > 1).then_some((id, drops - 1)));
-        } else if let Some(turnover) = self.of(id) {
-            turnover.taken = turnover.taken.wrapping_add(term as u32);
+    /// A row set may come several times, so it counts when it has been used.
+    pub fn set_taken(&mut self, epoch: Epoch, sum: u32) {
+        if let Some(place) = self.place_of(epoch) {
+            self.open[place].taken = sum;
         }
-    }
-
-    pub fn note_dropped(&mut self, id: LoanId) {
-        *self.dropped.entry(id).or_default() += 1;
     }
 
     /// Notes that a sound receiver may take other bytes than this replica counts.

@@ -14,7 +14,7 @@ use lockstep_model::{
 };
 
 use super::Running;
-use crate::{context::Context, exchange::Exchange, job::Work};
+use crate::{context::Context, job::Work};
 
 /// While checkpoints limit the throughput, waiting adds at most this fraction to the time between two.
 const MAX_WAIT_DIVISOR: u32 = 8;
@@ -63,10 +63,7 @@ impl Vouching {
 impl Running {
     /// Call it before the archive takes this turn's row sets.
     pub(super) fn note_borrowing(&mut self) {
-        let Exchange { inbox, digests, .. } = self.scheduler.exchange_mut();
-        inbox.dropped.drain(..).for_each(|id| digests.turnovers.note_dropped(id));
-        if !inbox.taken.is_empty() {
-            digests.add_taken(&inbox.taken);
+        if !self.scheduler.exchange().inbox.taken.is_empty() {
             self.vouching.borrowed_through = self.admitted();
         }
     }

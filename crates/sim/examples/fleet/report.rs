@@ -153,8 +153,9 @@ fn stages<'a>(samples: impl Iterator<Item = &'a (usize, StageTimes)>) -> String 
     Vec::from_iter(Stage::all().filter(|&it| it != Stage::Intake).map(mean)).join(", ")
 }
 
-/// Panics if two replicas of a partition differ at an epoch for which both still have a hash.
+/// Panics if there has been an alarm, or if two replicas of a partition differ at an epoch for which both still have a hash.
 fn check_hashes(world: &World) {
+    assert_eq!(world.counters().get(Event::CopiesDiffered), 0, "replicas' outputs differ");
     for group in world.nodes[world.sequencers().end..].chunks(3) {
         let mut seen = BTreeMap::<Epoch, _>::new();
         let replicas = Vec::from_iter(group.iter().filter_map(|node| match &node.core {

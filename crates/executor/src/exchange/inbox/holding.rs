@@ -28,6 +28,9 @@ pub struct Holding {
     /// Its sender, if it is in the pool of bookings. A checkpoint holds no such row set.
     #[serde(skip)]
     pub(super) booked_from: Option<PartitionId>,
+    /// Its [term](crate::exchange::digests::taken_term_of), as it arrived. A restart leaves its open epochs unchecked.
+    #[serde(skip)]
+    pub(super) term: u32,
 }
 
 impl Holding {
@@ -78,6 +81,7 @@ impl Holding {
     #[inline]
     pub fn clear(&mut self) {
         self.row_set.clear();
+        self.term = 0;
         (self.changed_rows, self.changed_record, self.has_deposits, self.finished_users) =
             Default::default();
     }

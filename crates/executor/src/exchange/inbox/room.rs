@@ -225,7 +225,6 @@ impl Inbox {
                 continue;
             };
             self.bytes[Pool::Booked as usize] -= holding.arrived_bytes;
-            self.dropped.push(id);
             self.remnants.extend(holding.remnant().map(|remnant| (id, remnant)));
             let from = holding.booked_from.expect("it is in the pool of bookings");
             let awaited =

@@ -16,7 +16,7 @@ use lockstep_model::{
     streak::Streak,
 };
 
-use super::{ENCODED, Holding, Inbox, room::Pool};
+use super::{ENCODED, Holding, Inbox, room::Pool, taken_term_of};
 
 /// About what a loan's place takes in a shelf's table.
 const PLACE_BYTES: usize = 24;
@@ -29,8 +29,8 @@ pub struct Shelf {
     first: LoanNumber,
     last: LoanId,
     encoded: Vec<u8>,
-    /// Where each loan begins in `encoded`.
-    places: LoanMap<LoanNumber, u32>,
+    /// Where each loan begins in `encoded`, and its [term](Holding::term).
+    places: LoanMap<LoanNumber, (u32, u32)>,
     /// What it counts for in the open pool.
     pub bytes: usize,
     /// The members, and when to ask for their loans, until the missing ones are awaited.
@@ -103,7 +103,7 @@ impl Inbox {
             id.append_to(&mut self.taken, row_set);
             *bytes += row_set.len() + PLACE_BYTES;
             self.bytes[Pool::Open as usize] += row_set.len() + PLACE_BYTES;
-            start
+            (start, taken_term_of(id, row_set))
         });
     }
 
@@ -111,7 +111,8 @@ impl Inbox {
     #[inline]
     pub fn read_shelved(&mut self, id: LoanId, holding: &mut Holding) -> bool {
         let Some(shelf) = shelf_for(&mut self.shelves, id) else { return false };
-        let Some(&place) = shelf.places.get(&id.loan) else { return false };
+        let Some(&(place, term)) = shelf.places.get(&id.loan) else { return false };
+        holding.term = term;
         holding.row_set.decode_over(&shelf.encoded[place as usize..]).expect(ENCODED);
         true
     }
@@ -119,8 +120,9 @@ impl Inbox {
     /// Makes a shelved loan one of those that are here. Returns whether it was shelved.
     pub(super) fn unshelve(&mut self, id: LoanId) -> bool {
         let Some(shelf) = shelf_for(&mut self.shelves, id) else { return false };
-        let Some(place) = shelf.places.remove(&id.loan) else { return false };
+        let Some((place, term)) = shelf.places.remove(&id.loan) else { return false };
         let mut holding = self.spares.pop().unwrap_or_default();
+        holding.term = term;
         holding.row_set.decode_over(&shelf.encoded[place as usize..]).expect(ENCODED);
         self.hold(id, holding, None);
         true
