@@ -71,7 +71,7 @@ Alarms are now numbered, so the next may follow at once.
 The sum does not say who was wrong, and it waits for every partition. So the comparison of digests stays: it is sooner, and names the culprit.
 We first deleted the repeat of reports to a new dispatcher as needless. The culprit then stayed unknown, and lent its row again in the replay.
 
-Not covered by the sum: an epoch with pooled deposits, or with a loan that leaves rows out, since sound replicas then take other bytes than were made. Nor the last epochs before slots change their owner: a restarted sequencer with an old placement once left out a partition, and raised a false alarm (seed 311000278). Nor the first of two copies of a loan that was dropped for lack of room.
+Not covered by the sum: an epoch with pooled deposits, or with a loan that leaves rows out or is for an id whose window has ended (seed 311000370), since sound replicas then take other bytes than were made. Nor the last epochs before slots change their owner: a restarted sequencer with an old placement once left out a partition, and raised a false alarm (seed 311000278). Nor the first of two copies of a loan that was dropped for lack of room.
 A row set at first counted when it came. An overloaded drop in the rig then raised a false alarm, so it now counts once, when it has been used.
 Change logs keep what was written before the alarm. A checkpoint that other work needs waits at most 150 ms, which can be less than the sum takes.
 

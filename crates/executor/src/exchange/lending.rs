@@ -99,6 +99,11 @@ impl Exchange {
             // Rows that were left out cost time to read, though the row set does not show it.
             outgoing.charge(lend.allowance);
         }
+        // A renewal may have the rows that this leaves out, or a record that has just stopped counting.
+        let has_ended = lend.request.is_some_and(|it| state.records.has_ended(it, task.time));
+        if has_ended || !row_set.left_out.is_empty() {
+            self.digests.turnovers.note_inexact(task.row_set(lend.loan));
+        }
         encode_over(&mut self.encoded, row_set);
         let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
         let (cost, left_out) = (Allowance::covering(size, 0), row_set.left_out.len());
@@ -127,10 +132,6 @@ impl Exchange {
         sent: Sent,
         outgoing: &mut Outgoing,
     ) {
-        if left_out > 0 {
-            // A renewal has the rows that the loan leaves out.
-            self.digests.turnovers.note_inexact(id);
-        }
         let is_small =
             self.encoded.len() <= self.tuning.max_renewed_bytes.min(self.max_whole_bytes);
         if sent == Sent::Renewal && is_small && left_out == 0 {

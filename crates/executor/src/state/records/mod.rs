@@ -256,6 +256,11 @@ impl Records {
         }
     }
 
+    #[inline]
+    pub fn has_ended(&self, request: Request, time: LogTime) -> bool {
+        matches!(request.kind.window(time, self.settings.request_ttl), Window::Ended(_))
+    }
+
     /// Whether no record of this id can stop counting between the two times, even one that is yet to be
     /// made. A dated id's can, but then decides nothing.
     pub fn lasts(&self, request: Request, from: LogTime, to: LogTime) -> bool {
