@@ -32,7 +32,7 @@ fast:
 dist: export LOCKSTEP := target/fast/release/lockstep
 dist: fast previous-program rocksdb-reader
 	@tools/setup.sh dpkg
-	tools/dist target/dist archive deb go python typescript
+	tools/dist target/dist archive deb csharp go java python typescript
 	@tools/setup.sh buildah
 	tools/dist target/dist image
 
@@ -51,7 +51,7 @@ checker:
 # The Rust tests and the bugs' scripts come after them: with all those clusters starting at once, a slow disk stalls them all.
 TEST_PARTS := test-clients test-checker test-console lint
 test:
-	@tools/setup.sh rustfmt clippy chromium curl dpkg go go1.24 node openssl postgres prometheus python typescript wasm
+	@tools/setup.sh rustfmt clippy chromium cpp curl dotnet dpkg go go1.24 java node openssl postgres prometheus python typescript wasm
 	@$(MAKE) --no-print-directory all-targets previous-program rocksdb-reader
 	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
@@ -65,7 +65,7 @@ all-targets:
 	cargo build $(SELECT) --all-targets
 
 lint: all-targets rocksdb-reader
-	@tools/setup.sh rustfmt clippy go go1.24 python typescript wasm
+	@tools/setup.sh rustfmt clippy cpp dotnet go go1.24 java python typescript wasm
 	cargo fmt --all --check
 	cargo fmt --manifest-path $(READER) --check
 	chrt --idle 0 cargo clippy --release --locked --manifest-path $(READER) --target-dir target/rocksdb -- -D warnings
@@ -74,6 +74,7 @@ lint: all-targets rocksdb-reader
 	cd tests/promises && PATH="$(CURDIR)/target/go1.24/bin:$$PATH" go vet ./...
 	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
 	cd clients/typescript && npm run --silent lint
+	tools/thin-clients
 	sdk/lint.sh
 
 test-rust: all-targets previous-program rocksdb-reader
@@ -83,7 +84,7 @@ test-rust: all-targets previous-program rocksdb-reader
 
 # The clients, the API's descriptions and the documents' examples, against real clusters. They mostly wait, so two to eight run at once.
 test-clients: all-targets previous-program rocksdb-reader
-	@tools/setup.sh curl dpkg go node postgres prometheus python typescript wasm
+	@tools/setup.sh cpp curl dotnet dpkg go java node postgres prometheus python typescript wasm
 	examples/check-build.sh marketplace exchange
 	clients/generate.sh --check
 	cd clients/go && go test ./...

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Installs what the build needs and this machine lacks: a C compiler, Rust, and what is named as
-# arguments: buildah, chromium, curl, dpkg, go, go1.24, libclang, node, openssl, postgres, prometheus,
+# arguments: buildah, chromium, cpp, curl, dotnet, dpkg, go, go1.24, java, libclang, node, openssl, postgres, prometheus,
 # python, strace, wasm, typescript or a Rust component. Does nothing if all is there.
 set -eu
 cd "$(dirname "$0")/.."
@@ -77,6 +77,13 @@ typescript_packages() (
     cp package-lock.json node_modules/.installed
 )
 
+# Debian has no .NET. tools/dotnet finds this one. The client is built for version 8.
+dotnet_sdk() {
+    tools/dotnet --list-sdks 2>/dev/null | grep -q '^8\.' && return
+    have micromamba || fail "install the .NET 8 SDK, or micromamba, with which this gets it from conda-forge"
+    micromamba create -qy -p "$PWD/target/dotnet" -c conda-forge dotnet-sdk=8
+}
+
 for tool; do
     case $tool in
     prometheus) { have prometheus && have promtool; } || apt_install prometheus ;;
@@ -84,6 +91,9 @@ for tool; do
     buildah) have buildah || apt_install buildah ca-certificates ;;
     dpkg) have dpkg-shlibdeps || apt_install dpkg-dev ;;
     go) have go || apt_install golang-go ca-certificates ;;
+    cpp) { have c++ && exists /usr/include/nlohmann/json.hpp && have curl-config; } || apt_install g++ libcurl4-openssl-dev nlohmann-json3-dev ;;
+    dotnet) dotnet_sdk ;;
+    java) have javac || apt_install default-jdk-headless ;;
     go1.24) recent_go ;;
     libclang) libclang ;;
     node) have npm || apt_install nodejs npm ca-certificates ;;

@@ -8,6 +8,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -31,7 +32,7 @@ def release(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     """Has the packages, the unpacked servers, and a git repository with the clients."""
     folder = tmp_path_factory.mktemp("release")
     script = f"""
-        {ROOT}/tools/dist packages archive deb go python typescript
+        {ROOT}/tools/dist packages archive deb csharp go java python typescript
         mkdir archive repository
         tar -xzf packages/lockstep-*-linux-*.tar.gz -C archive
         dpkg -x packages/*.deb deb
@@ -124,8 +125,30 @@ def go(release: Path, from_git: bool, project: Path) -> list[str]:
     return [str(project / "shop/shop")]
 
 
-@pytest.mark.parametrize("from_git", [False, True], ids=["package", "git"])
-@pytest.mark.parametrize("install", [go, python, typescript])
+def csharp(release: Path, _: bool, project: Path) -> list[str]:
+    script = f"""
+        export NUGET_PACKAGES=$PWD/nuget
+        cp {ROOT}/clients/csharp/nuget.config .
+        {ROOT}/tools/dotnet new console --name shop --output . --no-restore --no-update-check
+        {ROOT}/tools/dotnet nuget add source {release}/packages --configfile nuget.config
+        {ROOT}/tools/dotnet add package Lockstep.Client --prerelease
+        cp {ROOT}/clients/csharp/Conform/Program.cs .
+        {ROOT}/tools/dotnet build --output out
+    """
+    shell(script, project)
+    return [str(ROOT / "tools/dotnet"), str(project / "out/shop.dll")]
+
+
+def java(release: Path, _: bool, project: Path) -> list[str]:
+    [jar] = release.glob("packages/*.jar")
+    shell(f"javac -cp {jar} -d out {ROOT}/clients/java/conform/Conform.java", project)
+    return ["java", "-cp", f"{jar}:{project}/out", "lockstep.client.Conform"]
+
+
+@pytest.mark.parametrize(
+    ("install", "from_git"),
+    [*product([go, python, typescript], [False, True]), (csharp, False), (java, False)],
+)
 def test_an_installed_client_trades(
     install: Callable[[Path, bool, Path], list[str]], from_git: bool, release: Path, tmp_path: Path
 ) -> None:

@@ -1,0 +1,53 @@
+namespace Lockstep;
+
+/// <summary>A reading of both clocks. The monotonic one stands still while a machine is suspended.</summary>
+internal readonly record struct Moment(long MonotonicMs, DateTime Wall)
+{
+    public static Moment Now => new(Environment.TickCount64, DateTime.UtcNow);
+
+    public double AgeMs => Math.Max(Environment.TickCount64 - MonotonicMs, (DateTime.UtcNow - Wall).TotalMilliseconds);
+}
+
+/// <summary>What a client's answers have told it: the history mark, the greatest epoch and the log's time.</summary>
+internal sealed class Seen
+{
+    /// <summary>A mark begins with its epoch. The rest names its branch.</summary>
+    private const int EpochDigits = 16;
+    private readonly object gate = new();
+    private string mark = "";
+    private long epoch, timeMs;
+    private Moment timeAsked;
+
+    public string Mark { get { lock (gate) return mark; } }
+    public long Epoch { get { lock (gate) return epoch; } }
+
+    /// <summary>A late answer must not replace a mark that its sequencer has not checked.</summary>
+    public void HearMark(string heard, string presented)
+    {
+        lock (gate)
+        {
+            if (heard.Length <= EpochDigits || string.CompareOrdinal(heard, mark) <= 0) return;
+            if (mark == presented || mark[EpochDigits..] == heard[EpochDigits..]) mark = heard;
+        }
+    }
+
+    public void HearEpoch(long heard)
+    {
+        lock (gate) epoch = Math.Max(epoch, heard);
+    }
+
+    /// <summary>A time is as old as the question that brought it, since an answer can lie unread.</summary>
+    public void HearTime(long heardMs, Moment asked)
+    {
+        lock (gate)
+        {
+            if (heardMs > 0 && asked.MonotonicMs >= timeAsked.MonotonicMs) (timeMs, timeAsked) = (heardMs, asked);
+        }
+    }
+
+    /// <summary>0 if the newest time is older.</summary>
+    public long TimeWithin(double maxAgeMs)
+    {
+        lock (gate) return timeAsked.AgeMs < maxAgeMs ? timeMs : 0;
+    }
+}

@@ -1,0 +1,175 @@
+"""The clients for C# and Java, with and without the proxy, and the C++ example."""
+
+import json
+import os
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from cluster import BLOCKS, ROOT, TIMEOUT_S, Cluster, Json, claimed_ports, running
+from proxied import behind_proxy, proxy
+from test_clients import CASES, Story, fits, tell
+
+JAVA = ["java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp"]
+COMMANDS = {
+    "csharp": ["tools/dotnet", "target/csharp/bin/Conform/release/Conform.dll"],
+    "java": [
+        *JAVA,
+        "target/java/lockstep-client.jar:target/java/conform",
+        "lockstep.client.Conform",
+    ],
+}
+# Without the proxy, a client neither chooses among nodes nor hears of them while it is idle.
+ROUTING = {"via_lane", "via_replica", "replace"}
+SECURE = [case for case in CASES if not case.startswith("lanes:")]
+UNROUTED = [case for case in SECURE if not any(ROUTING & set(step) for step in CASES[case])]
+BARE = {name: value for name, value in os.environ.items() if "LOCKSTEP" not in name}
+PAY = {"op": "update", "mutations": [["add", "{ann}/coins", 1]], "timeout_ms": 9000}
+
+
+@pytest.fixture(scope="module", params=COMMANDS)
+def command(request: pytest.FixtureRequest) -> list[str]:
+    subprocess.check_call(ROOT / "tools/thin-clients")
+    return COMMANDS[request.param]
+
+
+@pytest.fixture(scope="module")
+def proxied_cluster(command: list[str]) -> Iterator[Cluster]:
+    with running("--partitions", "2", "--lanes", "1", "--secure") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def direct_cluster(command: list[str]) -> Iterator[Cluster]:
+    with running("--partitions", "2", "--lanes", "1", "--secure") as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("case", SECURE)
+def test_through_the_proxy(case: str, proxied_cluster: Cluster, command: list[str]) -> None:
+    tell(case, proxied_cluster, behind_proxy(command))
+
+
+@pytest.mark.parametrize("case", UNROUTED)
+def test_without_it(case: str, direct_cluster: Cluster, command: list[str]) -> None:
+    tell(case, direct_cluster, command)
+
+
+def test_lanes_through_the_proxy(command: list[str]) -> None:
+    with running("--partitions", "2", "--lanes", "2") as cluster:
+        for case in CASES:
+            if case.startswith("lanes:"):
+                tell(case, cluster, behind_proxy(command))
+
+
+def test_a_client_outlives_its_proxy_and_pays_once(command: list[str]) -> None:
+    with running("--partitions", "2") as cluster, claimed_ports(BLOCKS) as port:
+        address, done = f"127.0.0.1:{port}", threading.Event()
+        batches = threading.Semaphore(0)
+
+        def kill_proxies() -> None:
+            for _ in range(3):
+                with proxy(cluster.env, "--listen", address) as (process, _):
+                    up.set()
+                    for _ in range(3):
+                        batches.acquire(timeout=TIMEOUT_S)
+                    process.kill()
+            with proxy(cluster.env, "--listen", address):
+                done.wait(TIMEOUT_S)
+
+        up, killer = threading.Event(), threading.Thread(target=kill_proxies)
+        killer.start()
+        assert up.wait(TIMEOUT_S)
+        with closing(Story(cluster, command)) as story:
+            story.connect(address, {})
+            for _ in range(12):
+                batches.release()
+                story.take({"send": PAY, "times": 100})
+        done.set()
+        killer.join()
+        assert cluster.run("get", "{ann}/coins") == "1200\n"
+
+
+@contextmanager
+def scripted(replies: list[Json | None]) -> Iterator[tuple[str, list[Json]]]:
+    """A server that gives these replies, the last for ever. `None` cuts the connection."""
+    bodies: list[Json] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def reply(self, body: Json) -> None:
+            self.send_response(200)
+            self.send_header("lockstep-log-time-ms", "5")
+            self.send_header("connection", "close")
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+        def do_GET(self) -> None:
+            self.reply({"request_ttl_s": 600, "nodes": [{"address": self.headers["host"]}]})
+
+        def do_POST(self) -> None:
+            bodies.append(json.loads(self.rfile.read(int(self.headers["content-length"]))))
+            if reply := replies[min(len(bodies), len(replies)) - 1]:
+                self.reply(reply)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield f"127.0.0.1:{server.server_port}", bodies
+        finally:
+            server.shutdown()
+
+
+def refused(code: str, retryable: bool) -> Json:
+    return {"status": "refused", "reason": {"code": code, "retryable": retryable}}
+
+
+COMMITTED = {"status": "committed", "position": {"epoch": 1, "index": 0}}
+BUSY, EXPIRED = refused("overloaded", True), refused("expired", False)
+
+
+@pytest.mark.parametrize(
+    ("id", "replies", "status", "copies", "ids"),
+    [
+        ("", [refused("no_leader", True), BUSY], "refused", 2, 1),
+        ("", [None, BUSY], "unknown", 2, 1),
+        ("", [{"error": "a balancer's"}, refused("forbidden", False)], "unknown", 2, 1),
+        ("", [{"status": "saved"}, BUSY], "saved", 2, 1),
+        ("", [None, EXPIRED, COMMITTED], "committed", 3, 2),
+        ("mine", [None, EXPIRED], "refused", 2, 1),
+    ],
+)
+def test_a_request_is_refused_only_if_no_copy_can_have_run(
+    id: str, replies: list[Json | None], status: str, copies: int, ids: int, command: list[str]
+) -> None:
+    with scripted(replies) as (address, bodies):
+        line = json.dumps([PAY | {"id": id}])
+        said = subprocess.check_output(
+            [*command, address], input=line, env=BARE, text=True, cwd=ROOT
+        )
+    assert fits({"status": status}, json.loads(said.splitlines()[1])[0]), said
+    assert (len(bodies), len({it["id"] for it in bodies})) == (copies, ids)
+
+
+def test_the_cpp_example_pays_once_however_often_it_runs() -> None:
+    subprocess.check_call(ROOT / "tools/thin-clients")
+    with running("--partitions", "2", "--secure") as cluster, claimed_ports(BLOCKS) as port:
+        cluster.run("deploy", str(ROOT / "examples/marketplace/marketplace.wasm"))
+        cluster.run("call", "marketplace.create_player", "alice", "100", "sword", "sharp")
+        cluster.run("call", "marketplace.create_player", "bob", "100")
+        address = f"127.0.0.1:{port}"
+
+        def trade(order: str) -> "subprocess.Popen[bytes]":
+            program = str(ROOT / "target/cpp/trade")
+            return subprocess.Popen(
+                [program, address, order, "alice", "bob", "sword", "30"], env={}
+            )
+
+        before_the_proxy = trade("first")
+        with proxy(cluster.env, "--listen", address):
+            assert before_the_proxy.wait(TIMEOUT_S) == 0
+            assert [trade(order).wait(TIMEOUT_S) for order in ("first", "second")] == [0, 1]
+        assert cluster.run("get", "{alice}/coins") == "130\n"
