@@ -51,7 +51,7 @@ checker:
 # The Rust tests and the bugs' scripts come after them: with all those clusters starting at once, a slow disk stalls them all.
 TEST_PARTS := test-clients test-checker test-console lint
 test:
-	@tools/setup.sh rustfmt clippy chromium cpp curl dotnet dpkg go go1.24 java node openssl postgres prometheus python typescript wasm
+	@tools/setup.sh rustfmt clippy chromium cpp curl dotnet dpkg go go1.24 haproxy java kubernetes node openssl postgres prometheus python typescript wasm
 	@$(MAKE) --no-print-directory all-targets previous-program rocksdb-reader
 	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
@@ -84,7 +84,7 @@ test-rust: all-targets previous-program rocksdb-reader
 
 # The clients, the API's descriptions and the documents' examples, against real clusters. They mostly wait, so two to eight run at once.
 test-clients: all-targets previous-program rocksdb-reader
-	@tools/setup.sh cpp curl dotnet dpkg go java node postgres prometheus python typescript wasm
+	@tools/setup.sh cpp curl dotnet dpkg go haproxy java kubernetes node openssl postgres prometheus python typescript wasm
 	examples/check-build.sh marketplace exchange
 	clients/generate.sh --check
 	cd clients/go && go test ./...

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Installs what the build needs and this machine lacks: a C compiler, Rust, and what is named as
-# arguments: buildah, chromium, cpp, curl, dotnet, dpkg, go, go1.24, java, libclang, node, openssl, postgres, prometheus,
+# arguments: buildah, chromium, cpp, curl, dotnet, dpkg, go, go1.24, haproxy, java, kubernetes, libclang, node, openssl, postgres, prometheus,
 # python, strace, wasm, typescript or a Rust component. Does nothing if all is there.
 set -eu
 cd "$(dirname "$0")/.."
@@ -84,6 +84,14 @@ dotnet_sdk() {
     micromamba create -qy -p "$PWD/target/dotnet" -c conda-forge dotnet-sdk=8
 }
 
+# Helm, and a control plane for the chart's test.
+kubernetes() {
+    have ip || exists /usr/sbin/ip || apt_install iproute2
+    exists target/kubernetes/bin/kube-apiserver && return
+    have micromamba || fail "install micromamba, or put helm, kubectl, etcd, kube-apiserver and kube-controller-manager in target/kubernetes/bin"
+    micromamba create -qy -p "$PWD/target/kubernetes" -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm etcd
+}
+
 for tool; do
     case $tool in
     prometheus) { have prometheus && have promtool; } || apt_install prometheus ;;
@@ -93,6 +101,8 @@ for tool; do
     go) have go || apt_install golang-go ca-certificates ;;
     cpp) { have c++ && exists /usr/include/nlohmann/json.hpp && have curl-config; } || apt_install g++ libcurl4-openssl-dev nlohmann-json3-dev ;;
     dotnet) dotnet_sdk ;;
+    haproxy) have haproxy || exists /usr/sbin/haproxy || apt_install haproxy ;;
+    kubernetes) kubernetes ;;
     java) have javac || apt_install default-jdk-headless ;;
     go1.24) recent_go ;;
     libclang) libclang ;;

@@ -1,0 +1,31 @@
+{{- $head := include "lockstep.head" . }}
+{{- $installed := dig "data" "cluster.toml" "" (lookup "v1" "ConfigMap" .Release.Namespace .Release.Name) }}
+{{- $was := splitList "\n\n" $installed | first }}
+{{- if and (contains "\nfounding = " $was) (ne $was $head) }}
+{{- fail (printf "The cluster is founded, so `id`, `partitions`, `lanes`, `zones`, `clusterDomain` and `founding` must stay as they are:\n%s" $was) }}
+{{- end }}
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "lockstep.labels" . | nindent 4 }}
+data:
+  cluster.toml: |
+    {{- $head | nindent 4 }}
+
+    [settings]
+    {{- range $name, $value := .Values.settings }}
+    {{ $name }} = {{ kindIs "bool" $value | ternary $value (int64 $value) }}
+    {{- end }}
+    {{- range $role, $count := include "lockstep.counts" . | fromYaml }}
+    {{- range $index := until (int $count) }}
+    {{- range $zone := until 3 }}
+    {{- $host := printf "%s-%s-%d-%d.%s-nodes.%s.svc.%s" $.Release.Name $role $zone $index $.Release.Name $.Release.Namespace $.Values.clusterDomain }}
+
+    [[node]]
+    name = "{{ $role }}-{{ $index }}-{{ $zone }}"
+    api = "{{ $host }}:7400"
+    peer = "{{ $host }}:7401"
+    {{- end }}
+    {{- end }}
+    {{- end }}
