@@ -74,6 +74,8 @@ type routes struct {
 	replacements uint64
 	// A moving average of the time from sending a copy to its outcome.
 	usualWait time.Duration
+	// When a request last looked for a route.
+	usedAt time.Time
 	// The greatest history mark among the answers. Each call presents it.
 	history string
 	// Once that history is known to be lost, the answer to every further request.
@@ -165,6 +167,7 @@ func (rs *routes) pick(home int, out map[*route]bool, last *route) *route {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	now, stranded := time.Now(), true
+	rs.usedAt = now
 	for r := range out {
 		r.quiet = r.quiet || now.Sub(r.silentSince) >= rs.quietAfterLocked()
 		stranded = stranded && (r.quiet || r.behind)

@@ -30,6 +30,10 @@ const (
 
 	statusInterval    = 500 * time.Millisecond
 	statusIntervalMin = 20 * time.Millisecond
+	// An idle client asks less often. crates/client/src/pace.rs has the reasons.
+	troubledInterval  = 2 * time.Second
+	idleInterval      = 4 * time.Second
+	idleWindowDivisor = 16
 	statusTimeout     = 2 * time.Second
 	seekInterval      = time.Second
 )
@@ -47,17 +51,39 @@ const (
 func (rs *routes) watch(r *route) {
 	for r.conn.GetState() != connectivity.Shutdown {
 		rs.poll(r)
-		ctx, cancel := context.WithTimeout(rs.open, statusInterval)
-		state := r.conn.GetState()
-		if state != connectivity.Ready {
-			rs.forget(r)
+		for began := time.Now(); rs.staysReady(r) && !rs.isDue(r, began); {
 		}
-		if r.conn.WaitForStateChange(ctx, state) {
-			rs.forget(r)
-		}
-		cancel()
 		time.Sleep(statusIntervalMin)
 	}
+}
+
+// staysReady waits for one interval, or until the connection is made or lost.
+func (rs *routes) staysReady(r *route) bool {
+	ctx, cancel := context.WithTimeout(rs.open, statusInterval)
+	defer cancel()
+	state := r.conn.GetState()
+	if state != connectivity.Ready {
+		rs.forget(r)
+	}
+	if r.conn.WaitForStateChange(ctx, state) {
+		rs.forget(r)
+		return false
+	}
+	return state == connectivity.Ready && rs.open.Err() == nil
+}
+
+// isDue says whether a sequencer that was last asked then is to be asked again.
+func (rs *routes) isDue(r *route, asked time.Time) bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	idle := idleInterval
+	for _, other := range rs.all {
+		if other.behind {
+			idle = troubledInterval
+		}
+	}
+	window := time.Duration(rs.cluster.Load().RequestTtlS) * time.Second
+	return r.behind || rs.usedAt.After(asked) || time.Since(asked) >= clamp(window/idleWindowDivisor, 0, idle)
 }
 
 func (rs *routes) forget(r *route) {
@@ -103,7 +129,7 @@ func (rs *routes) poll(r *route) {
 // askOwn gives a status only if it is that of the route's sequencer, in the client's own cluster.
 func (rs *routes) askOwn(ctx context.Context, r *route) (*pb.NodeStatus, met, error) {
 	var trailer metadata.MD
-	report, err := r.stub.GetStatus(ctx, &pb.StatusRequest{}, grpc.Trailer(&trailer))
+	report, err := r.stub.GetStatus(metadata.AppendToOutgoingContext(ctx, "lockstep-brief", "1"), &pb.StatusRequest{}, grpc.Trailer(&trailer))
 	if strings.HasSuffix(strings.Join(trailer.Get(nodeHeader), ""), "@") {
 		return nil, metStranger, err
 	} else if err != nil {

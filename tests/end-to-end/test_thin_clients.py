@@ -7,6 +7,7 @@ import threading
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import product
 
 import pytest
 
@@ -92,6 +93,34 @@ def test_a_client_outlives_its_proxy_and_pays_once(command: list[str]) -> None:
         done.set()
         killer.join()
         assert cluster.run("get", "{ann}/coins") == "1200\n"
+
+
+@pytest.mark.parametrize("is_proxied", [False, True])
+def test_a_watch_outlasts_failures(is_proxied: bool, command: list[str]) -> None:
+    def follow(*rows: list[str]) -> Json:
+        return {"send": {"op": "follow", "prefix": "{ann}/", "until": rows}}
+
+    command = behind_proxy(command) if is_proxied else command
+    with (
+        running("--partitions", "1", "--secure") as cluster,
+        closing(Story(cluster, command)) as story,
+    ):
+        cluster.run("put", "{ann}/axe", 'é "\\')
+        story.take(follow(["{ann}/axe", 'é "\\']))
+        cluster.run("delete", "{ann}/axe")
+        story.take(follow())
+        for zone, fault in product("012", ["kill", "pause"]):
+            story.take({fault: [f"seq-0-{zone}", f"rep-0-{zone}"]})
+            story.take({"send": {"op": "update", "mutations": [["put", "{ann}/n", zone + fault]]}})
+            story.take(follow(["{ann}/n", zone + fault]) | {"heal": True})
+        untagged = {"op": "follow", "prefix": "ann", "until": []}
+        story.take({"send": untagged, "expect": {"status": "refused", "code": "invalid"}})
+
+        env = {"LOCKSTEP_TOKEN": cluster.run("token", "create", "it", "--role", "read-only")}
+        story.take({"connect": ["seq-0-0"], "env": env})
+        story.take(follow(["{ann}/n", "2pause"]))
+        cluster.run("token", "revoke", "it")
+        story.take(follow() | {"expect": {"status": "refused", "code": "unauthenticated"}})
 
 
 @contextmanager

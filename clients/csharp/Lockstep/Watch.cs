@@ -74,6 +74,8 @@ internal static class Watch
             {
                 var json = JsonSerializer.Deserialize<JsonElement>(line.AsSpan("data:".Length));
                 if (json.Has("ended")) throw new RefusedException(Reason.Parse(json.Field("ended")));
+                // Only the event `end` has no prefix.
+                if (!json.Has("prefix")) throw new RefusedException(Reason.Parse(json));
                 // The time that the caller takes over an update is not the server's silence.
                 silence.CancelAfter(Timeout.InfiniteTimeSpan);
                 yield return json;

@@ -12,6 +12,7 @@ import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { CallError, type Node, NODE_HEADER } from "./node.js";
 
 export const POLL = { timeoutMs: 2000, inBackground: true };
+const BRIEF_POLL = { ...POLL, headers: { "lockstep-brief": "1" } };
 export const SUCCEEDED =
   "another cluster has taken the place of this client's, and acknowledged writes may be gone. " +
   "Check your recent writes with a new client";
@@ -40,7 +41,7 @@ export async function ownStatus(
   isConfirmed: () => boolean,
 ): Promise<pb.NodeStatus | undefined> {
   const { getStatus, describe } = pb.Lockstep.method;
-  const status = await node.ask(getStatus, {}, POLL).catch((error: CallError) => {
+  const status = await node.ask(getStatus, {}, BRIEF_POLL).catch((error: CallError) => {
     if (!String(error.ending.trailers?.[NODE_HEADER]).endsWith("@")) throw error;
     return undefined;
   });

@@ -36,6 +36,10 @@ import { branchOf, Witnesses } from "./witnesses.js";
 export const QUIET_MIN_MS = 20;
 const QUIET_MAX_MS = 1000;
 const STATUS_INTERVAL_MS = 500;
+// An idle client asks less often. crates/client/src/pace.rs has the reasons.
+const TROUBLED_INTERVAL_MS = 2000;
+const IDLE_INTERVAL_MS = 4000;
+const IDLE_WINDOW_DIVISOR = 16;
 const RECONNECT_INTERVAL_MS = 125;
 const SEEK_INTERVAL_MS = 1000;
 // Every partition may be down, and those that are up may own no slots.
@@ -74,6 +78,7 @@ export class Routes {
   #replacements = 0;
   /** A moving average of the time from sending a copy to its outcome. */
   #usualWaitMs = 0;
+  #usedAtMs = 0;
   /** The greatest history mark among the answers. Each call presents it. */
   #history: string;
 
@@ -115,6 +120,7 @@ export class Routes {
 
   /** The route for the next copy. While others are out, only one that may rescue the request. */
   pick(partition: number | undefined, out: Route[], last: Route | undefined): Route | undefined {
+    this.#usedAtMs = performance.now();
     for (const route of out) {
       route.quiet ||= performance.now() - route.silentSinceMs >= this.quietAfterMs;
     }
@@ -207,12 +213,21 @@ export class Routes {
     while (!route.node.isClosed) {
       await this.#poll(route);
       route.outbox.mayBatch = !route.behind;
-      for (let waitedMs = 0; waitedMs < STATUS_INTERVAL_MS; waitedMs += RECONNECT_INTERVAL_MS) {
+      for (const askedMs = performance.now(); !this.#isDue(route, askedMs);) {
         // An idle client does not keep its process alive.
         await sleep(RECONNECT_INTERVAL_MS, undefined, { ref: false });
         if (!isKnown(route)) break;
       }
     }
+  }
+
+  #isDue(route: Route, askedMs: number): boolean {
+    const ageMs = performance.now() - askedMs;
+    if (ageMs < STATUS_INTERVAL_MS) return false;
+    const idleMs = this.#all.some((it) => it.behind) ? TROUBLED_INTERVAL_MS : IDLE_INTERVAL_MS;
+    const windowMs = (1000 * this.#cluster.requestTtlS) / IDLE_WINDOW_DIVISOR;
+    const isWanted = route.behind || route.node.isClosed || this.#usedAtMs >= askedMs;
+    return isWanted || ageMs >= Math.min(idleMs, windowMs);
   }
 
   async #poll(route: Route): Promise<void> {

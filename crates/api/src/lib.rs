@@ -22,6 +22,15 @@ pub const HISTORY_HEADER: &str = "lockstep-history";
 pub const WITNESSES_HEADER: &str = "lockstep-witnesses";
 pub const MAX_WITNESSES: usize = 8;
 
+/// With this metadata, `GetStatus` gives only what a client needs to choose among sequencers. A node of 0.2 gives all.
+pub const BRIEF_HEADER: &str = "lockstep-brief";
+
+/// With this metadata, a `Pipeline` may be given no room in advance, and then ends if its token runs out.
+pub const METERED_HEADER: &str = "lockstep-metered";
+
+/// The rates in a brief status, which add up to that of all answers.
+pub const ANSWER_COUNTERS: [&str; 4] = ["committed", "aborted", "saved", "refused"];
+
 /// The `attempt` of an `Execute` in hex, for the refusals that come before the request is read.
 pub const ATTEMPT_HEADER: &str = "lockstep-attempt";
 

@@ -93,9 +93,10 @@ pub struct Home {
     #[arg(long, value_name = "MB")]
     memory_mb: Option<u64>,
     /// After SIGTERM, fail /readyz but go on serving for this long, so that a load balancer can notice
-    #[arg(long, value_name = "SECONDS", default_value = "0", env = "LOCKSTEP_STOP_DELAY")]
+    /// [default: four of the intervals at which /readyz is being asked, up to 25]
+    #[arg(long, value_name = "SECONDS", env = "LOCKSTEP_STOP_DELAY")]
     #[arg(value_parser = clap::value_parser!(u64).range(..=3600))]
-    stop_delay: u64,
+    stop_delay: Option<u64>,
     /// How to write the log
     #[arg(long, value_name = "FORMAT", default_value = "text", env = "LOCKSTEP_LOG_FORMAT")]
     log_format: LogFormat,
@@ -122,7 +123,7 @@ impl Home {
             None => Protection::Loopback,
         };
         let folder = self.dir.join(name.to_string());
-        let stop_delay = Duration::from_secs(self.stop_delay);
+        let stop_delay = self.stop_delay.map(Duration::from_secs);
         NodeOptions {
             listen: self.listen,
             stop_delay,
@@ -207,7 +208,7 @@ impl Home {
             ("--certs", certs.clone().map(OsString::from)),
             ("--listen", listen.map(|it| it.to_string().into())),
             ("--memory-mb", memory_mb.map(|it| it.to_string().into())),
-            ("--stop-delay", (*stop_delay > 0).then(|| stop_delay.to_string().into())),
+            ("--stop-delay", stop_delay.map(|it| it.to_string().into())),
             ("--log-format", log_format.to_possible_value().map(|it| it.get_name().into())),
         ] {
             command.args(value.into_iter().flat_map(|value| [flag.into(), value]));

@@ -18,7 +18,8 @@ use tonic::transport::Endpoint;
 
 use crate::{
     Client, Credentials, Error, NodeChannel, credentials::Signed, mark::Mark,
-    one_address::choose_way, succession::Succession, tokens::refusal, witnesses::Witnesses,
+    one_address::choose_way, pace::Pace, succession::Succession, tokens::refusal,
+    witnesses::Witnesses,
 };
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -61,6 +62,7 @@ pub(crate) struct Nodes {
     /// The newest version of the configuration that this client has read or made.
     pub config_version: AtomicU32,
     pub witnesses: Witnesses,
+    pub pace: Pace,
     /// The sequencer that last took a [relayed](crate::relay) call.
     pub last_relayed_to: Mutex<String>,
 }
@@ -109,6 +111,7 @@ impl Nodes {
             latest: RwLock::new((cluster.clone().into(), placement)),
             mark: Mark::new(cluster.history.clone()),
             config_version: 0.into(),
+            pace: Pace::new(cluster.request_ttl_s),
             cluster,
             identity: identity.into(),
             topology,
@@ -201,7 +204,16 @@ impl Nodes {
         stub: &mut Stub,
         timeout: Duration,
     ) -> tonic::Result<api::NodeStatus> {
-        let status = within(timeout, stub.get_status(api::StatusRequest::default())).await?;
+        self.ask_status(stub, tonic::Request::new(Default::default()), timeout).await
+    }
+
+    async fn ask_status(
+        &self,
+        stub: &mut Stub,
+        call: tonic::Request<api::StatusRequest>,
+        timeout: Duration,
+    ) -> tonic::Result<api::NodeStatus> {
+        let status = within(timeout, stub.get_status(call)).await?;
         self.check_sender(stub, &status).await?;
         if (status.replacements > self.replacements()
             || status.shape_version > self.shape_version()
@@ -222,7 +234,7 @@ impl Nodes {
         stub: &mut Stub,
         timeout: Duration,
     ) -> tonic::Result<api::NodeStatus> {
-        let mut call = tonic::Request::new(api::StatusRequest::default());
+        let mut call = brief_status();
         self.mark.present(&mut call);
         let status = within(timeout, stub.get_status(call)).await.map_err(|mut status| {
             // For `refusal`, since other calls mean something else by the same code.
@@ -233,13 +245,13 @@ impl Nodes {
         self.witnesses.require_majority(&status).map(|()| status)
     }
 
-    /// The status of a sequencer that may be sent requests.
+    /// The brief status of a sequencer that may be sent requests.
     pub async fn status_if_trusted(
         &self,
         stub: &mut Stub,
         timeout: Duration,
     ) -> tonic::Result<api::NodeStatus> {
-        let status = self.status(stub, timeout).await?;
+        let status = self.ask_status(stub, brief_status(), timeout).await?;
         self.witnesses.require_majority(&status).map(|()| status)
     }
 
@@ -250,7 +262,8 @@ impl Nodes {
 
     /// Asks one of the endpoints where the nodes are, unless a sequencer has served lately.
     pub async fn ask_endpoint_if_lost(&self, turn: usize) {
-        let is_lost = self.served_at.lock().unwrap().elapsed() > LOST_AFTER;
+        let is_lost =
+            !self.pace.any_serves() && self.served_at.lock().unwrap().elapsed() > LOST_AFTER;
         let address = &self.endpoints[turn % self.endpoints.len()];
         if is_lost
             && let Ok(cluster) = describe(address, &self.credentials, Some(&self.identity())).await
@@ -338,6 +351,12 @@ async fn describe(
     let cluster = within(DESCRIBE_TIMEOUT, node.describe(api::DescribeRequest {})).await;
     let unreachable = |status| Error::Unreachable(format!("{address}: {}", explain(&status)));
     cluster.map_err(|status| refusal(&status).unwrap_or_else(|| unreachable(status)))
+}
+
+pub(crate) fn brief_status() -> tonic::Request<api::StatusRequest> {
+    let mut call = tonic::Request::new(api::StatusRequest::default());
+    call.metadata_mut().insert(api::BRIEF_HEADER, 1.into());
+    call
 }
 
 pub(crate) fn is_sequencer(node: &api::Node) -> bool {

@@ -19,7 +19,7 @@ use crate::{
     mark::branch_of,
     nodes::{Stub, explain, within},
     succession::SUCCEEDED,
-    witnesses::BRIEF,
+    witnesses::TIME_ONLY,
 };
 
 /// How long the sequencer that took the last call has to itself, before all are asked.
@@ -45,7 +45,7 @@ impl Client {
     /// The newest description, with the present addresses, time and mark.
     pub fn describe(&self) -> api::Cluster {
         api::Cluster {
-            nodes: self.nodes.channels().into_iter().map(|(node, _)| node).collect(),
+            nodes: self.nodes.located(),
             log_time_ms: self.log_time_ms().unwrap_or(0),
             history: self.history_mark(),
             ..(*self.latest_cluster()).clone()
@@ -58,7 +58,7 @@ impl Client {
         if branch_of(mark) == branch_of(&own) && *mark <= *own {
             return Ok(());
         }
-        let mut call = tonic::Request::new(BRIEF);
+        let mut call = tonic::Request::new(TIME_ONLY);
         let header = mark.parse().map_err(|_| Status::invalid_argument("the mark is no text"))?;
         call.metadata_mut().insert(HISTORY_HEADER, header);
         within(TIMEOUT, Stub::new(self.serving_sequencer().await?).get_status(call)).await?;

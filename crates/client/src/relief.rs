@@ -29,7 +29,7 @@ pub(crate) struct Load {
 
 impl From<api::Load> for Load {
     fn from(api::Load { busy_share, per_second, .. }: api::Load) -> Load {
-        let rates = ["committed", "aborted", "saved", "refused"].map(|it| per_second.get(it));
+        let rates = api::ANSWER_COUNTERS.map(|it| per_second.get(it));
         Load { busy_share, answers_per_second: rates.into_iter().flatten().sum() }
     }
 }

@@ -139,6 +139,7 @@ impl Reader {
             return;
         }
         let nodes = &self.shared.nodes;
+        nodes.pace.note_use();
         let ((cluster, placement), seen) =
             (nodes.latest.read().unwrap().clone(), nodes.mark.seen());
         for mut submission in batch.drain(..) {

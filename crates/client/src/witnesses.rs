@@ -17,14 +17,14 @@ use tonic::{Code, Status};
 use crate::{
     Client,
     credentials::Signed,
-    link::STATUS_INTERVAL,
     mark::branch_of,
-    nodes::{Nodes, Stub, within},
+    nodes::{Nodes, Stub, brief_status, within},
+    pace::STATUS_INTERVAL,
 };
 
 /// Longer than a sequencer takes to check a mark.
 const TIMEOUT: Duration = Duration::from_secs(3);
-pub(crate) const BRIEF: api::StatusRequest =
+pub(crate) const TIME_ONLY: api::StatusRequest =
     api::StatusRequest { time_only: true, with_history: false };
 const NO_MAJORITY: &str = "this client has not heard from most of the sequencers that keep the epoch \
                            log: they are down, waiting or out of reach. See `lockstep status`";
@@ -101,7 +101,7 @@ impl Nodes {
         self.witnesses.note(name, status, self.epoch_members());
         let others = self.witnesses.against(name, &status.mark, &self.sequencer_names()).await;
         let Some(header) = others.and_then(|it| it.parse().ok()) else { return Ok(()) };
-        let mut call = tonic::Request::new(BRIEF);
+        let mut call = tonic::Request::new(TIME_ONLY);
         call.metadata_mut().insert(api::WITNESSES_HEADER, header);
         within(TIMEOUT, stub.get_status(call)).await.map(drop).map_err(by_witnesses)
     }
@@ -109,7 +109,7 @@ impl Nodes {
     /// Fails unless the sequencer may be used, for a caller that needs no status.
     pub async fn check_sequencer(&self, name: &str, channel: &Signed) -> tonic::Result<()> {
         let mut stub = LockstepClient::new(channel.clone());
-        let status = within(TIMEOUT, stub.get_status(api::StatusRequest::default())).await?;
+        let status = within(TIMEOUT, stub.get_status(brief_status())).await?;
         self.check_witnesses(&mut stub, name, &status).await?;
         self.witnesses.require_majority(&status)
     }
@@ -120,6 +120,7 @@ impl Client {
     /// of 0.2.0 may give the lot 0, and are believed.
     pub async fn is_own_branch(&self, lot: u64) -> bool {
         let holds = |agreed: &BTreeSet<_>| agreed.contains(&None) || agreed.contains(&Some(lot));
+        self.nodes.pace.note_use();
         // A branch may have begun since the last statuses.
         lot == 0 || self.nodes.witnesses.agree_within(2 * STATUS_INTERVAL, holds).await
     }

@@ -58,7 +58,7 @@ pub struct NodeOptions {
     /// `None` listens on the addresses that others dial.
     pub listen: Option<Listen>,
     /// For how long after SIGTERM the node is unready, and yet serves.
-    pub stop_delay: Duration,
+    pub stop_delay: Option<Duration>,
 }
 
 impl NodeOptions {
@@ -73,7 +73,7 @@ impl NodeOptions {
             claim_lease: None,
             protection,
             listen: None,
-            stop_delay: Duration::ZERO,
+            stop_delay: None,
         }
     }
 }

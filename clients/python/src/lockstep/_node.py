@@ -156,6 +156,7 @@ class Node:
         attempt: bytes = b"",
         history: str = "",
         witnesses: str = "",
+        is_brief: bool = False,
     ) -> Reply:
         if not self._channel:
             await self._locate(timeout_s)
@@ -163,7 +164,7 @@ class Node:
             f"/lockstep.v1.{method}", type(request).SerializeToString, reply.FromString
         )
         marks = ("lockstep-history", history), ("lockstep-witnesses", witnesses)
-        metadata = (*self._naming(attempt), *marks)
+        metadata = (*self._naming(attempt), *marks, *[("lockstep-brief", "1")] * is_brief)
         try:
             return await call(request, timeout=timeout_s, metadata=metadata)
         except BaseException as error:
@@ -177,10 +178,13 @@ class Node:
         return await self.call("Lockstep/Describe", pb.DescribeRequest(), pb.Cluster, timeout_s)
 
     async def status(self, timeout_s: float) -> pb.NodeStatus:
+        """Only what is needed to choose among nodes."""
         await self._locate(timeout_s)
         request = pb.StatusRequest()
         try:
-            status = await self.call("Lockstep/GetStatus", request, pb.NodeStatus, timeout_s)
+            status = await self.call(
+                "Lockstep/GetStatus", request, pb.NodeStatus, timeout_s, is_brief=True
+            )
         except grpc.aio.AioRpcError as error:
             # The silent node may be the one that forwards, so the next poll dials again.
             if self._is_forwarded and error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:

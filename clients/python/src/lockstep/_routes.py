@@ -38,6 +38,10 @@ QUIET_MAX_S = 1.0
 # More would only lengthen the turns of the event loop. The rest wait, at no cost, for room.
 MAX_IN_FLIGHT = 512
 STATUS_INTERVAL_S = 0.5
+# An idle client asks less often. crates/client/src/pace.rs has the reasons.
+TROUBLED_INTERVAL_S = 2.0
+IDLE_INTERVAL_S = 4.0
+IDLE_WINDOW_DIVISOR = 16
 SEEK_INTERVAL_S = 1.0
 # Every partition may be down, and those that are up may own no slots.
 MAX_AVOIDED = 8
@@ -82,6 +86,7 @@ class Routes:
         self._replacements = 0
         # A moving average of the time from sending a copy to its outcome.
         self._usual_wait_s = 0.0
+        self._used_at = 0.0
         self._witnesses = Witnesses()
         self.mark = Mark(cluster.history)
         self.replicas = Replicas(access, self.mark, zone, self.spawn)
@@ -154,10 +159,19 @@ class Routes:
                 await self._poll(route)
                 route.outbox.may_batch = not route.behind
                 route.is_known &= route.node.connected
-                if await route.node.changes_within(STATUS_INTERVAL_S):
-                    route.is_known = False
+                await self._rest(route)
         finally:
             await route.node.close()
+
+    async def _rest(self, route: Route) -> None:
+        began = monotonic()
+        while not await route.node.changes_within(STATUS_INTERVAL_S):
+            is_troubled = any(it.behind for it in self._all.values())
+            idle_s = TROUBLED_INTERVAL_S if is_troubled else IDLE_INTERVAL_S
+            idle_s = min(idle_s, self._cluster.request_ttl_s / IDLE_WINDOW_DIVISOR)
+            if route.behind or self._used_at >= began or monotonic() - began >= idle_s:
+                return
+        route.is_known = False
 
     async def _poll(self, route: Route) -> None:
         try:
@@ -236,6 +250,7 @@ class Routes:
 
     def pick(self, home: int | None, out: Collection[Route], last: Route | None) -> Route | None:
         """The route for the next copy. While others are out, only one that may rescue it."""
+        self._used_at = monotonic()
         for route in out:
             route.quiet |= monotonic() - route.silent_since >= self.quiet_after_s
         if not all(route.quiet or route.behind for route in out):

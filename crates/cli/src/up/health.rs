@@ -12,7 +12,7 @@ use tokio::{
 /// caller must set a deadline.
 async fn ask(address: &str) -> io::Result<String> {
     let mut node = TcpStream::connect(address).await?;
-    node.write_all(b"GET /readyz HTTP/1.1\r\nHost: lockstep\r\nConnection: close\r\n\r\n").await?;
+    node.write_all(b"GET /readyz HTTP/1.1\r\nHost: lockstep\r\nUser-Agent: lockstep\r\nConnection: close\r\n\r\n").await?;
     let mut reply = String::new();
     if node.read_to_string(&mut reply).await? == 0 {
         return Err(io::ErrorKind::UnexpectedEof.into());

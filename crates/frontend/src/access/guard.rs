@@ -254,13 +254,20 @@ fn known_host(frontend: &Frontend, call: &Parts) -> Result<(), Denial> {
     let is = |name: &str| name.eq_ignore_ascii_case(host);
     let known = call.version == Version::HTTP_2
         || host.parse::<IpAddr>().is_ok()
-        || is("localhost")
+        || is_private_name(host)
         || frontend.cluster.nodes.iter().any(|node| is(address::host_of(&node.api)))
         || frontend.replacements.all().iter().any(|moved| is(address::host_of(&moved.node.api)));
     known.then_some(()).ok_or_else(|| {
-        let names = "an IP address, `localhost` or a host in its cluster file";
+        let names = "an IP address, a host in its cluster file, a name without dots, or one that ends in `.svc`, `.cluster.local` or `.internal`";
         denial("foreign_origin", format!("without TLS, a cluster answers only to {names}"))
     })
+}
+
+/// Whether no page on the internet can have this name: it is a Service's, a container's or the machine's own.
+fn is_private_name(host: &str) -> bool {
+    let host = host.to_ascii_lowercase();
+    let ends_in = |suffix| host.trim_end_matches('.').ends_with(suffix);
+    !host.contains('.') || [".svc", ".cluster.local", ".internal"].into_iter().any(ends_in)
 }
 
 pub fn denial(code: &'static str, message: impl Into<String>) -> Denial {

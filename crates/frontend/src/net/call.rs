@@ -12,11 +12,11 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use axum::{
     body::{Body, HttpBody},
-    http::{HeaderValue, Request, header, request::Parts},
+    http::{HeaderValue, Request, Version, header, request::Parts},
     response::Response,
 };
 use bytes::Bytes;
-use lockstep_api::{Addressee, NODE_HEADER};
+use lockstep_api::{Addressee, METERED_HEADER, NODE_HEADER};
 use lockstep_model::NodeId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
@@ -33,6 +33,7 @@ use crate::{
         connection::{Connection, Site},
         forwarding::{self, FORWARDED_BYTES},
         http2::{SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES},
+        inlet::InletHandle,
     },
     services::http,
     shares::{
@@ -40,6 +41,8 @@ use crate::{
         tenants::Tenancy,
     },
 };
+
+const PIPELINE: &str = "/lockstep.v1.Lockstep/Pipeline";
 
 /// A call's task, its state in HTTP/2, and a small answer.
 const CALL_BYTES: usize = 12 << 10;
@@ -56,6 +59,7 @@ const STREAM_BYTES: usize = STREAM_WINDOW_BYTES + LARGE_BYTES + UNSENT_BYTES;
 pub struct Call {
     connection: Arc<Connection>,
     is_stream: bool,
+    is_http1: bool,
     /// Pays for the body and the response.
     account: Arc<PoolAccount>,
     /// `None` only if the connection is being closed.
@@ -69,17 +73,31 @@ enum Payment {
     ByConnection { _place: OwnedSemaphorePermit },
 }
 
-/// Comes with a call that has reserved [`STREAM_BYTES`], and counts what is left for unsent answers.
+/// Once a token holds this part of its quota, its further pipelines are *metered*, if they agree. They reserve no [`STREAM_BYTES`], but
+/// pay for each buffer while they hold it, and end if there is no room. Thousands of idle ones then fit.
+const METERED_FROM_DIVISOR: usize = 8;
+
+/// Comes with a call that is a stream. Unless that is metered, it counts what is left for unsent answers.
 #[derive(Clone)]
-pub struct StreamRoom(Arc<Semaphore>);
+pub struct StreamRoom(Option<Arc<Semaphore>>);
 
 impl StreamRoom {
+    /// The longest message for which the stream need not reserve.
+    pub fn prepaid_message_bytes(&self) -> usize {
+        if self.0.is_some() { LARGE_BYTES } else { SMALL_BYTES }
+    }
+
     /// Covers a frame until the socket has taken it. One that does not fit holds answers of the
     /// core, and takes the place of their reservations in `account`.
-    pub fn cover(&self, frame: Vec<u8>, account: &Arc<PoolAccount>) -> Bytes {
-        let room = self.0.clone().try_acquire_many_owned(frame.len() as u32);
+    pub fn cover(&self, frame: Vec<u8>, account: &Arc<PoolAccount>) -> Result<Bytes, Denial> {
+        let Some(unsent) = &self.0 else {
+            let cover =
+                account.reserve(Purpose::Refusal, frame.len()).ok_or_else(Denial::no_room)?;
+            return Ok(budget::attach(frame, cover));
+        };
+        let room = unsent.clone().try_acquire_many_owned(frame.len() as u32);
         let cover = room.map_err(|_| account.charge(frame.len()));
-        budget::attach(frame, cover)
+        Ok(budget::attach(frame, cover))
     }
 }
 
@@ -97,9 +115,7 @@ enum Kind {
 impl Kind {
     fn of(path: &str) -> Kind {
         match path {
-            "/lockstep.v1.Lockstep/Pipeline" | crate::watch::GRPC_PATH => {
-                Kind::Stream { is_endless: true }
-            }
+            PIPELINE | crate::watch::GRPC_PATH => Kind::Stream { is_endless: true },
             _ if path.starts_with("/grpc.") => {
                 Kind::Stream { is_endless: path.starts_with("/grpc.reflection.") }
             }
@@ -144,13 +160,14 @@ pub fn start(
     });
     let tenancy = client.as_ref().map_or(connection.tenancy(), |it| &it.tenancy).clone();
     let account = client.as_ref().map_or(&tenancy.memory, |it| &it.account).clone();
-    let is_stream = is_stream(head.uri.path());
+    let (is_stream, is_http1) = (is_stream(head.uri.path()), head.version < Version::HTTP_2);
     connection.call_opened(&tenancy, is_stream);
 
     // Nothing that a stranger sends is worth the memory, or the time to discard it.
     let body = if client.is_some() { body } else { Body::empty() };
     let (_payment, verdict) = match verdict {
         Ok(payment) => {
+            connection.site.balancers.note(&head, connection.source);
             client.map(|client| head.extensions.insert(client));
             (Some(payment), Ok(head))
         }
@@ -163,7 +180,8 @@ pub fn start(
         }
     };
     let must_move = was_stranger && connection.has_own_worker();
-    let call = Arc::new(Call { connection, is_stream, account, _payment, _tenancy: tenancy });
+    let call =
+        Arc::new(Call { connection, is_stream, is_http1, account, _payment, _tenancy: tenancy });
     async move {
         if must_move {
             // HTTP/1 runs a call inside its connection, which can move only between two turns.
@@ -210,8 +228,21 @@ fn admit(
     headers::check(head)?;
     let mut bytes = CALL_BYTES + header_bytes(head) + usize::from(is_forwarded) * FORWARDED_BYTES;
     if is_stream(head.uri.path()) {
-        bytes += STREAM_BYTES;
-        head.extensions.insert(StreamRoom(Semaphore::new(UNSENT_BYTES).into()));
+        let memory = &client.tenancy.memory;
+        let is_crowded = memory.held() > memory.quota() / METERED_FROM_DIVISOR;
+        let is_willing = head.uri.path() == PIPELINE && head.headers.contains_key(METERED_HEADER);
+        let may_meter = is_crowded && is_willing && !is_forwarded;
+        let unsent = match head.extensions.remove::<InletHandle>().filter(|_| may_meter) {
+            Some(inlet) => {
+                inlet.meter(memory);
+                None
+            }
+            None => {
+                bytes += STREAM_BYTES;
+                Some(Semaphore::new(UNSENT_BYTES).into())
+            }
+        };
+        head.extensions.insert(StreamRoom(unsent));
     }
     client.account = client.tenancy.account_for(errand, client.is_admin()).clone();
     let _reservation =
@@ -340,6 +371,10 @@ impl Call {
         let reservation = reserve_response(&self.account, length);
         if reservation.is_none() {
             response = http::unknown();
+        }
+        if self.is_http1 && self.connection.site.frontend.is_stopping.load(Relaxed) {
+            // A balancer that works on connections can only move the next one.
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         quoting::shorten_status(response.headers_mut());
         // A page from elsewhere could otherwise frame the console, and have its buttons clicked.

@@ -41,6 +41,7 @@ use tower::BoxError;
 use crate::{
     Client, Frontend,
     net::{
+        balancers::Balancers,
         call,
         forwarding::Onward,
         http1, http2,
@@ -112,6 +113,7 @@ pub struct Site {
     pub router: Router,
     pub limits: Limits,
     pub workers: Workers,
+    pub balancers: Balancers,
 }
 
 pub struct Connection {
@@ -379,9 +381,10 @@ impl Connection {
         reply: SendResponse<Bytes>,
         encrypted: bool,
     ) {
-        let is_stream = call::is_stream(request.uri().path());
-        let request =
-            request.map(|it| if is_stream { self.inlets.open(it) } else { Body::new(it) });
+        let request = match call::is_stream(request.uri().path()) {
+            true => self.inlets.open(request),
+            false => request.map(Body::new),
+        };
         self.spawn(http2::respond(call::start(self.clone(), request, encrypted), reply));
     }
 

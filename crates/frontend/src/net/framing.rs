@@ -29,7 +29,7 @@ use crate::{
     access::guard::Denial,
     codec::wire,
     net::body::{self, Buffer},
-    shares::budget::{self, LARGE_BYTES, PoolAccount},
+    shares::budget::{self, PoolAccount},
 };
 
 pub const HEADER_BYTES: usize = 5;
@@ -56,8 +56,9 @@ impl From<Unreceived> for Status {
 pub struct Messages<Chunks> {
     chunks: Chunks,
     account: Arc<PoolAccount>,
-    /// A pipeline has reserved room for one message that is not large, and may wait for more.
+    /// A pipeline has reserved room for one message of up to `prepaid_bytes`, and may wait for more.
     is_pipeline: bool,
+    prepaid_bytes: usize,
     /// What has been read and not yet put in `header` or `buffer`.
     chunk: Bytes,
     header: Vec<u8>,
@@ -67,15 +68,24 @@ pub struct Messages<Chunks> {
 }
 
 impl<Chunks: Stream<Item = Result<Bytes, axum::Error>> + Unpin> Messages<Chunks> {
-    pub fn of_pipeline(chunks: Chunks, account: Arc<PoolAccount>) -> Self {
+    pub fn of_pipeline(chunks: Chunks, account: Arc<PoolAccount>, prepaid_bytes: usize) -> Self {
         let (chunk, header) = Default::default();
-        Messages { chunks, account, is_pipeline: true, chunk, header, buffer: None, waiting: None }
+        Messages {
+            chunks,
+            account,
+            is_pipeline: true,
+            prepaid_bytes,
+            chunk,
+            header,
+            buffer: None,
+            waiting: None,
+        }
     }
 
     /// The message of a unary call, which fails if more follows.
     pub async fn single(chunks: Chunks, account: Arc<PoolAccount>) -> Result<Bytes, Unreceived> {
         let mut messages =
-            Messages { is_pipeline: false, ..Messages::of_pipeline(chunks, account) };
+            Messages { is_pipeline: false, ..Messages::of_pipeline(chunks, account, 0) };
         let missing = || Err(Unreceived::Failed(Status::internal("the call has no message")));
         let message = messages.next().await.unwrap_or_else(missing);
         if matches!(message, Err(Unreceived::Failed(_))) {
@@ -110,7 +120,7 @@ impl<Chunks: Stream<Item = Result<Bytes, axum::Error>> + Unpin> Messages<Chunks>
     }
 
     fn poll_room(&mut self, context: &mut Context, length: usize) -> Poll<Option<Buffer>> {
-        if self.is_pipeline && length <= LARGE_BYTES {
+        if self.is_pipeline && length <= self.prepaid_bytes {
             return Poll::Ready(Some(Buffer::prepaid(length)));
         }
         loop {
@@ -182,6 +192,11 @@ pub fn encode(message: &impl Message, account: &Arc<PoolAccount>) -> Bytes {
     budget::attach(frame, reservation)
 }
 
+/// Ends a stream whose requests may have run. So it lacks the advice that marks a refusal at the door.
+pub fn out_of_room() -> Status {
+    Status::resource_exhausted(Denial::no_room().message)
+}
+
 pub fn frame(message: &impl Message) -> Vec<u8> {
     let length = message.encoded_len();
     let mut frame = Vec::with_capacity(HEADER_BYTES + length);
@@ -238,7 +253,7 @@ mod tests {
             let account = Pool::new(1 << 20).open_account();
             let wire: Vec<u8> = texts.iter().flat_map(|text| encode(text, &account)).collect();
             let chunks = stream::iter(wire.chunks(piece).map(|it| Ok(Bytes::copy_from_slice(it))));
-            let messages = Messages::of_pipeline(chunks, account.clone());
+            let messages = Messages::of_pipeline(chunks, account.clone(), 50);
             let decode = |it: Result<Bytes, _>| String::decode(it.ok().unwrap()).unwrap();
             prop_assert_eq!(block_on(messages.map(decode).collect::<Vec<_>>()), texts);
             prop_assert_eq!(account.held(), 0);

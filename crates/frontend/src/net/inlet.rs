@@ -17,13 +17,22 @@ use std::{
     task::{Context, Poll, Waker, ready},
 };
 
-use axum::body::{Body, HttpBody};
+use axum::{
+    body::{Body, HttpBody},
+    http::Request,
+};
 use bytes::Bytes;
 use futures::stream;
 use h2::RecvStream;
 use http_body::{Frame, SizeHint};
 
-use crate::net::http2::STREAM_WINDOW_BYTES;
+use crate::{
+    net::http2::STREAM_WINDOW_BYTES,
+    shares::budget::{PoolAccount, Purpose, Reservation},
+};
+
+/// gRPC takes it for `RESOURCE_EXHAUSTED`.
+const NO_ROOM: h2::Reason = h2::Reason::ENHANCE_YOUR_CALM;
 
 /// The streams of one connection.
 #[derive(Default)]
@@ -38,17 +47,35 @@ pub struct Inlet {
     /// The length of the chunk that the handler has in hand.
     lent_bytes: usize,
     reader: Waker,
+    /// If the call has not reserved for a whole window: who pays, and for how much now.
+    meter: Option<(Arc<PoolAccount>, Reservation)>,
+}
+
+/// An extension of a request whose body is among its connection's [`Inlets`].
+#[derive(Clone)]
+pub struct InletHandle(Weak<Mutex<Inlet>>);
+
+impl InletHandle {
+    /// Has the stream pay for the bytes that it holds, and fail if there is no room for them.
+    pub fn meter(&self, account: &Arc<PoolAccount>) {
+        if let Some(inlet) = self.0.upgrade() {
+            inlet.lock().unwrap().meter = Some((account.clone(), account.charge(0)));
+        }
+    }
 }
 
 impl Inlets {
-    pub fn open(&self, inlet: Inlet) -> Body {
+    pub fn open(&self, request: Request<Inlet>) -> Request<Body> {
+        let (mut head, inlet) = request.into_parts();
         let inlet = Arc::new(Mutex::new(inlet));
+        head.extensions.insert(InletHandle(Arc::downgrade(&inlet)));
         self.0.lock().unwrap().push(Arc::downgrade(&inlet));
-        Body::from_stream(stream::poll_fn(move |context| {
+        let body = Body::from_stream(stream::poll_fn(move |context| {
             let mut inlet = inlet.lock().unwrap();
             inlet.reader.clone_from(context.waker());
             inlet.take(context)
-        }))
+        }));
+        Request::from_parts(head, body)
     }
 
     /// Call it between two turns of the connection, as late as possible: most frames are taken by then.
@@ -62,12 +89,25 @@ impl Inlets {
 impl Inlet {
     pub fn new(frames: RecvStream, announced_bytes: Option<u64>) -> Inlet {
         let (gathered, reader) = (Vec::new(), Waker::noop().clone());
-        Inlet { frames, announced_bytes, gathered, failure: None, lent_bytes: 0, reader }
+        Inlet {
+            frames,
+            announced_bytes,
+            gathered,
+            failure: None,
+            lent_bytes: 0,
+            reader,
+            meter: None,
+        }
     }
 
     fn take(&mut self, context: &mut Context) -> Poll<Option<Result<Bytes, h2::Error>>> {
         if self.lent_bytes > 0 {
             self.frames.flow_control().release_capacity(mem::take(&mut self.lent_bytes))?;
+        }
+        if self.meter.is_some() {
+            // A frame would keep its whole read buffer alive, so only copies are lent.
+            self.gather();
+            _ = self.pay_for(self.gathered.capacity());
         }
         let chunk = if !self.gathered.is_empty() {
             self.gathered.shrink_to_fit();
@@ -83,20 +123,40 @@ impl Inlet {
 
     /// The library has woken the reader for whatever is found here.
     fn gather(&mut self) {
-        let context = &mut Context::from_waker(&self.reader);
-        while self.failure.is_none()
-            && let Poll::Ready(Some(next)) = self.frames.poll_data(context)
+        let reader = self.reader.clone();
+        // An error would come again and again.
+        while self.failure.as_ref().is_none_or(|it| it.reason() == Some(NO_ROOM) && !it.is_remote())
+            && let Poll::Ready(Some(next)) =
+                self.frames.poll_data(&mut Context::from_waker(&reader))
         {
             match next {
+                // The stream has lost bytes for want of room, so the rest is of no use.
+                Ok(_) if self.failure.is_some() => {}
                 Ok(frame) => {
                     let (held, needed) = (self.gathered.len(), self.gathered.len() + frame.len());
                     let window = STREAM_WINDOW_BYTES.saturating_sub(self.lent_bytes).max(needed);
-                    self.gathered.reserve_exact(needed.next_power_of_two().min(window) - held);
-                    self.gathered.extend_from_slice(&frame);
+                    let capacity = needed.next_power_of_two().min(window);
+                    if self.pay_for(self.lent_bytes + capacity) {
+                        self.gathered.reserve_exact(capacity - held);
+                        self.gathered.extend_from_slice(&frame);
+                    } else {
+                        self.failure = Some(NO_ROOM.into());
+                    }
                 }
-                Err(failure) => self.failure = Some(failure),
+                Err(failure) => return self.failure = Some(failure),
             }
         }
+    }
+
+    /// Makes the meter's reservation this large. Returns false if there is no room for that.
+    fn pay_for(&mut self, bytes: usize) -> bool {
+        let Some((account, paid)) = &mut self.meter else { return true };
+        let more = bytes.saturating_sub(paid.amount());
+        let has_room = more == 0 || account.room(Purpose::Refusal).is_some_and(|it| it >= more);
+        if has_room {
+            paid.resize(bytes);
+        }
+        has_room
     }
 }
 

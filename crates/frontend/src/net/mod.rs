@@ -1,5 +1,6 @@
 //! Connections: accepting them, speaking HTTP on them, and the limits on each.
 
+pub mod balancers;
 pub mod body;
 pub mod call;
 pub mod connection;

@@ -63,9 +63,14 @@ impl Server {
         let router = router.merge(crate::services::backup::routes(frontend.clone()));
         let router = router.merge(crate::services::config::routes(frontend.clone()));
         let router = router.merge(crate::feed::routes(frontend.clone()));
-        let router = router.merge(crate::watch::routes(frontend.clone()));
         let router = router.merge(standard::routes(frontend.clone()));
-        let site = Arc::new(Site { frontend: frontend.clone(), router, limits, workers });
+        let site = Arc::new(Site {
+            frontend: frontend.clone(),
+            router,
+            limits,
+            workers,
+            balancers: Default::default(),
+        });
 
         let server = Server { site: site.clone(), first_worker: first_worker.clone() };
         let _context = first_worker.enter();
@@ -77,8 +82,8 @@ impl Server {
     }
 
     /// Turns SIGINT into [`Command::Stop`], and SIGTERM into [`Command::Drain`]. That comes after `delay`, or with a
-    /// second SIGTERM, and the node is unready meanwhile.
-    pub fn stop_on_signals(&self, delay: Duration) -> io::Result<()> {
+    /// second SIGTERM, and the node is unready meanwhile. The default is what its [balancers](crate::net::balancers) need.
+    pub fn stop_on_signals(&self, delay: Option<Duration>) -> io::Result<()> {
         let _context = self.first_worker.enter();
         let (mut interrupts, commands) =
             (signal(SignalKind::interrupt())?, self.site.frontend.commands.clone());
@@ -86,10 +91,11 @@ impl Server {
             interrupts.recv().await;
             commands.post(None, Command::Stop);
         });
-        let (mut terminations, frontend) =
-            (signal(SignalKind::terminate())?, self.site.frontend.clone());
+        let (mut terminations, site) = (signal(SignalKind::terminate())?, self.site.clone());
         tokio::spawn(async move {
             terminations.recv().await;
+            let Site { frontend, balancers, .. } = &*site;
+            let delay = delay.unwrap_or_else(|| balancers.stop_delay(Instant::now()));
             if !delay.is_zero() {
                 frontend.is_stopping.store(true, Relaxed);
                 tracing::info!("{} is unready, and drains in {delay:?}", frontend.me);

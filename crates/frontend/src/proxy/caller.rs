@@ -22,9 +22,10 @@ use crate::{
     relay::history,
     services::http::{self, JsonRequest, Reply, Runner},
     shares::{
-        budget::{LARGE_BYTES, Purpose},
+        budget::{LARGE_BYTES, PoolAccount, Purpose},
         workers::on_helper,
     },
+    watch::{Source, Watcher},
 };
 
 #[derive(Clone)]
@@ -125,6 +126,26 @@ impl Runner for Caller {
             Err(refusal) => *refusal,
         };
         apart_if_large(answer.encoded_len(), move || Reply::from(&answer).into_response()).await
+    }
+}
+
+/// The client's hub follows failovers and moves, so a watch outlasts any node.
+impl Watcher for State<Arc<Proxy>> {
+    fn account(&self) -> &Arc<PoolAccount> {
+        &self.memory
+    }
+
+    fn source(&self, _: &HeaderMap) -> Source {
+        Source::Relayed(self.client.watches())
+    }
+
+    fn check(&self) -> Result<(), Denial> {
+        let stopping = || Denial { message: "the proxy is stopping".into(), ..Denial::waiting("") };
+        if *self.is_stopping.borrow() { Err(stopping()) } else { Ok(()) }
+    }
+
+    fn is_in_touch(&self) -> bool {
+        true
     }
 }
 

@@ -44,6 +44,7 @@ pub fn routes(proxy: Arc<Proxy>) -> Router {
         .route("/v1/cluster", get(cluster))
         .route("/healthz", get("ok\n"))
         .merge(grpc::routes())
+        .merge(crate::watch::routes::<State<Arc<Proxy>>, _>())
         .method_not_allowed_fallback(|method, uri| {
             http::no_route(StatusCode::METHOD_NOT_ALLOWED, method, uri)
         })

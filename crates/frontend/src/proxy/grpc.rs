@@ -28,6 +28,7 @@ use crate::{
         http::Runner,
         pipeline::{MESSAGE_BYTES, WINDOW_REQUESTS},
     },
+    shares::budget::LARGE_BYTES,
 };
 
 type Shared = State<Arc<Proxy>>;
@@ -76,7 +77,11 @@ async fn pipeline(State(proxy): Shared, call: Parts, body: Body) -> Response {
     };
     let (reports, answers) = mpsc::unbounded_channel();
     let mut pipeline = Pipeline {
-        input: Some(Messages::of_pipeline(body.into_data_stream(), proxy.memory.clone())),
+        input: Some(Messages::of_pipeline(
+            body.into_data_stream(),
+            proxy.memory.clone(),
+            LARGE_BYTES,
+        )),
         stopped: proxy.stopped().boxed(),
         caller,
         undecoded: Bytes::new(),

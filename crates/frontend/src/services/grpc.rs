@@ -6,6 +6,7 @@
 use std::{
     convert::Infallible,
     sync::{Arc, atomic::Ordering::Relaxed},
+    task::{Poll, ready},
 };
 
 use axum::{
@@ -70,15 +71,17 @@ async fn call(
             let backlog = Backlog::within(client.backlog.clone());
             let chunks = Watched::new(request.into_body().into_data_stream(), backlog.clone());
             let memory = client.tenancy.memory.clone();
-            let input = Messages::of_pipeline(chunks, memory.clone()).map_err(Status::from);
+            let input = Messages::of_pipeline(chunks, memory.clone(), room.prepaid_message_bytes())
+                .map_err(Status::from);
             let mut pipeline =
                 Pipeline::new(frontend.clone(), Client { backlog, ..client.clone() }, input);
             framing::respond(stream::poll_fn(move |context| {
-                pipeline.poll_next_unpin(context).map_ok(|answers| {
-                    let frame = answers.into_frame();
+                let next = ready!(pipeline.poll_next_unpin(context));
+                Poll::Ready(next.map(|answers| {
+                    let frame = answers?.into_frame();
                     pipeline.release_encoded();
-                    room.cover(frame, &memory)
-                })
+                    room.cover(frame, &memory).map_err(|_| framing::out_of_room())
+                }))
             }))
         }
         "Describe" => unary(request, |_| async { Ok(frontend.describe()) }).await,
@@ -86,10 +89,13 @@ async fn call(
             if let Err(denial) = frontend.check_witnesses(request.headers()).await {
                 return Status::from(denial).into_http();
             }
+            let is_brief = request.headers().contains_key(api::BRIEF_HEADER);
             let status = |encoded| async move {
                 let request = wire::message::<api::StatusRequest>(encoded)?;
                 Ok(if request.time_only {
                     frontend.time()
+                } else if is_brief {
+                    frontend.brief_status(client).await
                 } else {
                     frontend.status(client, request.with_history).await
                 })

@@ -95,7 +95,7 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
     transactions::<Caller, _>()
         .route_layer(from_fn_with_state(frontend.clone(), follow_history))
         .route("/v1/changes", get(crate::feed::over_http))
-        .route("/v1/watch", get(crate::watch::over_get).post(crate::watch::over_post))
+        .merge(crate::watch::routes::<Caller, _>())
         .route("/v1/cluster", get(cluster))
         .route("/v1/status", get(status))
         .route("/v1/hash", get(hash))
@@ -220,9 +220,9 @@ pub fn unknown() -> Response {
 }
 
 /// A connection's way to run transactions.
-struct Caller {
-    frontend: Arc<Frontend>,
-    client: Client,
+pub struct Caller {
+    pub frontend: Arc<Frontend>,
+    pub(crate) client: Client,
 }
 
 impl FromRequestParts<Arc<Frontend>> for Caller {

@@ -125,12 +125,21 @@ impl Link {
 
     /// Starts a GET if `flags` end the stream, and else a POST. Returns the stream.
     fn call(&mut self, path: &str, flags: u8) -> u32 {
+        self.call_with(path, flags, &[])
+    }
+
+    fn metered_pipeline(&mut self) -> u32 {
+        let name = api::METERED_HEADER.as_bytes();
+        self.call_with(PIPELINE, 0, &[&[0, name.len() as u8], name, b"\x011"].concat())
+    }
+
+    fn call_with(&mut self, path: &str, flags: u8, encoded_headers: &[u8]) -> u32 {
         let method = if flags & END_STREAM > 0 { 0x82 } else { 0x83 };
         let mut block = vec![method, 0x86, 0x04, path.len().min(127) as u8];
         if let Some(rest) = path.len().checked_sub(127) {
             prost::encoding::encode_varint(rest as u64, &mut block);
         }
-        block.extend(path.as_bytes());
+        block.extend([path.as_bytes(), encoded_headers].concat());
         let stream = self.next_stream;
         self.next_stream += 2;
         for (number, piece) in block.chunks(FRAME_BYTES).enumerate() {
@@ -507,4 +516,38 @@ fn the_refusals_of_a_pipeline_fit_in_what_it_has_reserved() {
     let mut pipeline = Pipeline::new(frontend.clone(), Client::anyone(&frontend), flood);
     let refusals = pipeline.next().now_or_never().unwrap().unwrap().unwrap().decode();
     assert!(refusals.encoded_len() <= SEND_BUFFER_BYTES / 2, "{}", refusals.encoded_len());
+}
+
+#[test]
+fn a_crowded_token_has_idle_pipelines_cheaply_and_pays_for_what_they_hold() {
+    const PIPELINES: usize = 1000;
+    const EMPTY_REQUEST: &[u8] = b"\0\0\0\0\x02\x0a\0";
+    let node = Node::open();
+    let (account, mut link) = (&node.anyone.account, node.link(WIDE_OPEN));
+    assert!(PIPELINES * STREAM_WINDOW_BYTES > account.quota());
+    for _ in 0..PIPELINES {
+        let pipeline = link.metered_pipeline();
+        link.frame(DATA, 0, pipeline, EMPTY_REQUEST);
+        assert!(String::from_utf8_lossy(&link.next_of(DATA).unwrap()).contains("no operation"));
+    }
+
+    // These read no answer, so their handlers stop, and their windows fill.
+    let frame = EMPTY_REQUEST.repeat(FRAME_BYTES / EMPTY_REQUEST.len());
+    let fill = || {
+        let mut link = node.link(0);
+        link.next_of(WINDOW_UPDATE)?;
+        link.frame(SETTINGS, ACK, 0, &[]);
+        for pipeline in [(); 7].map(|()| link.metered_pipeline()) {
+            (0..15).for_each(|_| link.frame(DATA, 0, pipeline, &frame));
+        }
+        link.frame(PING, 0, 0, &[0; 8]);
+        link.next_of(PING).map(|_| link)
+    };
+    let (before, first) = (account.held(), fill().unwrap());
+    assert!(account.held() - before > 7 * 13 * FRAME_BYTES);
+    let others =
+        Vec::from_iter((0..2 * account.quota() / (7 * STREAM_WINDOW_BYTES)).map(|_| fill()));
+    assert!(account.held() <= account.quota());
+    drop((link, first, others));
+    node.await_nothing_held();
 }

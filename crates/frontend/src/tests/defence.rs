@@ -70,6 +70,10 @@ fn a_page_from_elsewhere_is_turned_away_and_the_nodes_own_page_is_not() {
         // Rebinding: the page's own name now stands for this machine.
         ("Host: evil.example:7400\r\nOrigin: http://evil.example:7400", false),
         ("Host: localhost.evil.example", false),
+        ("Host: lockstep:7400", true),
+        ("Host: lockstep.games.svc", true),
+        ("Host: lockstep.games.svc.cluster.local.:7400", true),
+        ("Host: lockstep.svc.evil.example", false),
     ] {
         let head = "POST /v1/update HTTP/1.1\r\nConnection: close";
         let reply = last_words(send(&format!("{head}\r\n{headers}\r\n\r\n")));

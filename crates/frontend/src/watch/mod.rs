@@ -12,15 +12,15 @@ pub mod relay;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
-    Extension, Router,
+    Router,
     body::Body,
-    extract::{Request, State},
+    extract::{FromRequestParts, Request},
     http::{
-        StatusCode,
+        HeaderMap, StatusCode,
         header::{CACHE_CONTROL, CONTENT_TYPE},
     },
     response::{IntoResponse, Response},
-    routing::post,
+    routing::{get, post},
 };
 use bytes::{BufMut, Bytes};
 use futures::{
@@ -34,12 +34,11 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 use tonic::Status;
 
 use crate::{
-    Client, Frontend,
     access::{guard::Denial, revocation},
     codec::wire,
     net::framing::{self, Messages},
-    services::http::Params,
-    shares::budget::{self, Purpose},
+    services::http::{Caller, Params},
+    shares::budget::{self, LARGE_BYTES, PoolAccount, Purpose},
 };
 
 pub const GRPC_PATH: &str = "/lockstep.v1.Watches/Watch";
@@ -49,18 +48,59 @@ const MAX_HEARTBEATS_OUT_OF_TOUCH: u32 = 8;
 /// Requests handed over at once, after which other calls get their turn.
 const BATCH_REQUESTS: usize = 256;
 
-pub fn routes(frontend: Arc<Frontend>) -> Router {
-    Router::new().route(GRPC_PATH, post(over_grpc)).with_state(frontend)
+pub fn routes<W, S>() -> Router<S>
+where
+    W: Watcher + FromRequestParts<S>,
+    S: Clone + Send + Sync + 'static,
+{
+    Router::new()
+        .route(GRPC_PATH, post(over_grpc::<W>))
+        .route("/v1/watch", get(over_get::<W>).post(over_post::<W>))
 }
 
-enum Source {
+/// A caller, as a node or the [proxy](crate::proxy) knows it.
+pub trait Watcher: Send + Sync + 'static {
+    fn account(&self) -> &Arc<PoolAccount>;
+    fn source(&self, headers: &HeaderMap) -> Source;
+    /// Whether the next message may be sent.
+    fn check(&self) -> Result<(), Denial>;
+    /// Whether it would hear of a move or a replacement.
+    fn is_in_touch(&self) -> bool;
+}
+
+impl Watcher for Caller {
+    fn account(&self) -> &Arc<PoolAccount> {
+        &self.client.account
+    }
+
+    fn source(&self, headers: &HeaderMap) -> Source {
+        let Caller { frontend, client } = self;
+        match frontend.is_sequencer() {
+            true => Source::Relayed(relay::watches(frontend, client, headers)),
+            false => Source::Local(local::Stream::open(frontend, client)),
+        }
+    }
+
+    fn check(&self) -> Result<(), Denial> {
+        revocation::check_again(&self.client.grant)?;
+        match revocation::is_out_of_touch(&self.frontend) {
+            true => Err(Denial::waiting(revocation::OUT_OF_TOUCH)),
+            false => Ok(()),
+        }
+    }
+
+    fn is_in_touch(&self) -> bool {
+        self.frontend.time().serving
+    }
+}
+
+pub enum Source {
     Local(local::Stream),
     Relayed(lockstep_client::Watches),
 }
 
-struct Call {
-    frontend: Arc<Frontend>,
-    client: Client,
+struct Call<W> {
+    watcher: W,
     source: Source,
     /// Until the caller has finished sending, and the rest of the message in hand.
     input: Option<BoxStream<'static, Result<Bytes, Status>>>,
@@ -69,36 +109,22 @@ struct Call {
     heartbeats_out_of_touch: u32,
 }
 
-impl Call {
+impl<W: Watcher> Call<W> {
     /// Turns encoded `WatchRequests` into encoded `WatchUpdates`, until the first error.
     fn run(
-        frontend: Arc<Frontend>,
-        client: Client,
-        headers: &axum::http::HeaderMap,
+        watcher: W,
+        headers: &HeaderMap,
         input: BoxStream<'static, Result<Bytes, Status>>,
-    ) -> impl Stream<Item = Result<Bytes, Status>> + Send + use<> {
-        let source = match frontend.is_sequencer() {
-            true => Source::Relayed(relay::watches(&frontend, &client, headers)),
-            false => Source::Local(local::Stream::open(&frontend, &client)),
-        };
+    ) -> impl Stream<Item = Result<Bytes, Status>> + Send + use<W> {
+        let source = watcher.source(headers);
         let mut heartbeats = interval(HEARTBEAT_INTERVAL);
         heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (input, undecoded) = (Some(input), Bytes::new());
-        let call = Call {
-            frontend,
-            client,
-            source,
-            input,
-            undecoded,
-            heartbeats,
-            heartbeats_out_of_touch: 0,
-        };
+        let call =
+            Call { watcher, source, input, undecoded, heartbeats, heartbeats_out_of_touch: 0 };
         stream::try_unfold(call, |mut call| async move {
             let updates = call.next().await?;
-            revocation::check_again(&call.client.grant)?;
-            if revocation::is_out_of_touch(&call.frontend) {
-                return Err(Denial::waiting(revocation::OUT_OF_TOUCH).into());
-            }
+            call.watcher.check()?;
             Ok(Some((updates, call)))
         })
     }
@@ -108,7 +134,7 @@ impl Call {
             let is_relayed = matches!(self.source, Source::Relayed(_));
             let input = self.input.as_mut().filter(|_| self.undecoded.is_empty());
             tokio::select! {
-                updates = self.source.next(&self.client) => return updates,
+                updates = self.source.next(self.watcher.account()) => return updates,
                 _ = self.heartbeats.tick(), if is_relayed => return self.heartbeat(),
                 Some(message) = async { Some(input?.next().await) } => match message {
                     Some(message) => self.undecoded = message?,
@@ -122,7 +148,7 @@ impl Call {
     }
 
     fn heartbeat(&mut self) -> Result<Bytes, Status> {
-        let is_in_touch = self.frontend.time().serving;
+        let is_in_touch = self.watcher.is_in_touch();
         self.heartbeats_out_of_touch =
             if is_in_touch { 0 } else { self.heartbeats_out_of_touch + 1 };
         if self.heartbeats_out_of_touch > MAX_HEARTBEATS_OUT_OF_TOUCH {
@@ -149,13 +175,13 @@ fn next_batch(undecoded: &mut Bytes) -> Result<Vec<Change>, Status> {
 }
 
 impl Source {
-    async fn next(&self, client: &Client) -> Result<Bytes, Status> {
+    async fn next(&self, account: &Arc<PoolAccount>) -> Result<Bytes, Status> {
         match self {
             Source::Local(stream) => stream.next().await,
             Source::Relayed(watches) => {
                 let updates = watches.next_encoded().await;
                 // It takes the place of what the hub had reserved.
-                let reservation = client.account.charge(updates.len());
+                let reservation = account.charge(updates.len());
                 Ok(budget::attach(updates, reservation))
             }
         }
@@ -180,15 +206,11 @@ impl Source {
     }
 }
 
-async fn over_grpc(
-    State(frontend): State<Arc<Frontend>>,
-    Extension(client): Extension<Client>,
-    request: Request,
-) -> Response {
-    let ((head, body), memory) = (request.into_parts(), client.account.clone());
-    let input =
-        Messages::of_pipeline(body.into_data_stream(), memory.clone()).map_err(Status::from);
-    let frames = Call::run(frontend, client, &head.headers, input.boxed()).map_ok(move |updates| {
+async fn over_grpc<W: Watcher>(watcher: W, request: Request) -> Response {
+    let ((head, body), memory) = (request.into_parts(), watcher.account().clone());
+    let input = Messages::of_pipeline(body.into_data_stream(), memory.clone(), LARGE_BYTES)
+        .map_err(Status::from);
+    let frames = Call::run(watcher, &head.headers, input.boxed()).map_ok(move |updates| {
         let mut frame = Vec::with_capacity(framing::HEADER_BYTES + updates.len());
         frame.put_u8(0);
         frame.put_u32(updates.len() as u32);
@@ -200,20 +222,18 @@ async fn over_grpc(
 }
 
 /// `GET /v1/watch`.
-pub async fn over_get(
-    State(frontend): State<Arc<Frontend>>,
-    Extension(client): Extension<Client>,
-    headers: axum::http::HeaderMap,
+async fn over_get<W: Watcher>(
+    watcher: W,
+    headers: HeaderMap,
     Params(params): Params<Vec<(String, String)>>,
 ) -> Result<Response, Denial> {
-    send_events(frontend, client, &headers, json::prefixes_in_query(params))
+    send_events(watcher, &headers, json::prefixes_in_query(params))
 }
 
 /// `POST /v1/watch`.
-pub async fn over_post(
-    State(frontend): State<Arc<Frontend>>,
-    Extension(client): Extension<Client>,
-    headers: axum::http::HeaderMap,
+async fn over_post<W: Watcher>(
+    watcher: W,
+    headers: HeaderMap,
     Params(params): Params<Vec<(String, String)>>,
     body: Bytes,
 ) -> Result<Response, Denial> {
@@ -221,13 +241,12 @@ pub async fn over_post(
         true => json::prefixes_in_body(&body),
         false => Err("a POST takes no parameter: give all the prefixes in its body".into()),
     };
-    send_events(frontend, client, &headers, prefixes)
+    send_events(watcher, &headers, prefixes)
 }
 
 fn send_events(
-    frontend: Arc<Frontend>,
-    client: Client,
-    headers: &axum::http::HeaderMap,
+    watcher: impl Watcher,
+    headers: &HeaderMap,
     prefixes: Result<Vec<Bytes>, String>,
 ) -> Result<Response, Denial> {
     let prefixes = prefixes.map_err(|why| Denial::invalid(StatusCode::BAD_REQUEST, why))?;
@@ -236,11 +255,11 @@ fn send_events(
         action: Some(Action::Prefix(prefix.clone())),
     };
     let requests = api::WatchRequests { requests: prefixes.iter().zip(0..).map(add).collect() };
-    let (requests, memory) = (Bytes::from(requests.encode_to_vec()), client.account.clone());
+    let (requests, memory) = (Bytes::from(requests.encode_to_vec()), watcher.account().clone());
     let held_bytes = 2 * requests.len() + prefixes.len() * size_of::<Bytes>();
     let held = memory.reserve(Purpose::of(held_bytes), held_bytes).ok_or_else(Denial::no_room)?;
 
-    let updates = Call::run(frontend, client, headers, stream::iter([Ok(requests)]).boxed());
+    let updates = Call::run(watcher, headers, stream::iter([Ok(requests)]).boxed());
     let start = (updates.boxed(), json::Events::of(prefixes), memory, held);
     let events = stream::unfold(start, |(mut updates, mut events, memory, held)| async move {
         let encoded = if events.are_over() { return None } else { updates.next().await? };

@@ -58,7 +58,8 @@ public final class Watch implements AutoCloseable {
             events.cancel();
             events = null;
             pauseMs = ThreadLocalRandom.current().nextInt(MAX_PAUSE_MS);
-            var reason = Reason.parse(json.get(json.has("ended") ? "ended" : "reason"));
+            // It is the event `end`, or the end of one prefix, or the refusal of the call.
+            var reason = Reason.parse(json.has("code") ? json : json.get(json.has("ended") ? "ended" : "reason"));
             if (!reason.code().isEmpty() && !reason.retryable()) throw new LockstepException.Refused(reason, Data.EMPTY);
         }
         close();
