@@ -89,6 +89,8 @@ pub struct Plan {
     /// With the demand that each should keep.
     pub sources: BTreeMap<PartitionId, u64>,
     pub targets: Vec<PartitionId>,
+    /// The mean size of a slot, on the source where that is greatest.
+    pub slot_bytes: u64,
 }
 
 /// A partition that could take slots.
@@ -140,7 +142,8 @@ impl Target {
 
 impl Plan {
     pub fn new(config: &Config) -> Plan {
-        Plan { goal: Goal::present(config), sources: BTreeMap::new(), targets: Vec::new() }
+        let goal = Goal::present(config);
+        Plan { goal, sources: BTreeMap::new(), targets: Vec::new(), slot_bytes: 0 }
     }
 
     /// Adds the relief of an overloaded partition. `loads` has the recent reports of each partition.
@@ -171,8 +174,8 @@ impl Plan {
             let gain =
                 |to: &Target| own.iter().filter(|&&it| goal.owner(it) == to.partition).count();
             // Slots differ in size, so a target needs room for twice their mean.
-            let slot_bytes = 2 * load.stored_bytes / own.len() as u64;
-            match targets.iter().position(|it| gain(it) as u64 * slot_bytes > it.room_bytes) {
+            let slot_bytes = load.stored_bytes / own.len() as u64;
+            match targets.iter().position(|it| gain(it) as u64 * 2 * slot_bytes > it.room_bytes) {
                 // Those with less room are dropped too, so that this soon ends.
                 Some(at) => {
                     let too_little = targets[at].room_bytes + targets[at].room_bytes / 4;
@@ -183,7 +186,7 @@ impl Plan {
                     self.targets
                         .extend(targets.iter().filter(|it| gain(it) > 0).map(|it| it.partition));
                     self.sources.insert(source, load.demand_per_s.saturating_sub(shed_per_s));
-                    self.goal = goal;
+                    (self.goal, self.slot_bytes) = (goal, self.slot_bytes.max(slot_bytes));
                     return Ok(());
                 }
             }

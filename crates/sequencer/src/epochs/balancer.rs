@@ -27,6 +27,8 @@ const MAX_DEBT: Duration = Duration::from_secs(4 * 3600);
 const MAX_SOURCES: usize = 8;
 /// Each move waits for checkpoints, which take an overloaded partition seconds. Moves side by side share them.
 const MOVES_AT_ONCE: usize = 2;
+/// About ten seconds of copying. A move relieves nothing until it ends, and goes on even if the load does not.
+const MAX_MOVE_BYTES: u64 = 256 << 20;
 const REPORT_LIFETIME_WINDOWS: u32 = 3;
 
 #[derive(Default)]
@@ -162,10 +164,12 @@ impl Balancer {
             }
         }
         match plan.filter(|it| !it.sources.is_empty()) {
-            Some(Plan { goal, sources, targets }) => {
+            Some(Plan { goal, sources, targets, slot_bytes }) => {
                 context.counters.count(Event::RebalanceBegun);
-                let pace =
-                    Pace { moves_per_partition: MOVES_AT_ONCE, ..Pace::under(&context.settings) };
+                let usual = Pace::under(&context.settings);
+                let fitting = (MAX_MOVE_BYTES / slot_bytes.max(1)) as usize;
+                let slots_per_move = fitting.clamp(1, usual.slots_per_move);
+                let pace = Pace { slots_per_move, moves_per_partition: MOVES_AT_ONCE, ..usual };
                 self.round = Some(Round {
                     mover: Mover::new(goal, pace, config),
                     sources,
@@ -267,6 +271,15 @@ mod tests {
             |tenant| (0..300).filter(|_| cluster.overload(Tenant(tenant))).count();
         let seconds = [2, 2, 3].map(&mut seconds_moving);
         assert!(seconds[0] > 0 && seconds[1] == 0 && seconds[2] > 0, "{seconds:?}");
+    }
+
+    #[test]
+    fn a_large_partition_sheds_its_slots_a_few_at_a_time() {
+        let mut cluster = Cluster::new();
+        assert!(cluster.overload(Tenant(2)));
+        // Each of its 82 slots has 125 MiB.
+        let sizes = cluster.config.moves.active.iter().map(|it| it.slots.iter().count());
+        assert_eq!(Vec::from_iter(sizes), [2, 2]);
     }
 
     #[test]
