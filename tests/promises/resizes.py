@@ -11,7 +11,7 @@ must then reject doctored copies of the record. A failed run keeps its folder, a
 import argparse
 import contextlib
 import glob
-import http.client
+import itertools
 import json
 import os
 import random
@@ -32,13 +32,17 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from calls import OUTCOMES, PATIENCE_S, WALLETS, ask, code_of, outcome_of, position_of, wait_for
+from exchange import OWN_KEY, Traders, doctored_exchange, has_sent_calls, judge_exchange, switch
+from overload import Overload
+from proxies import Proxies
+from views import Browser, doctored_views, judge_views
+from watches import Watcher, doctored_watches, judge_watches
+
 ROOT = Path(__file__).resolve().parents[2]
-PATIENCE_S = 90
-WALLETS = 300
 FAR_MS = 10**9
 MAX_POSTPONED_MS = 8000
 TIMER_ROWS = "{lockstep/timers/"
-OUTCOMES = ("committed", "aborted")
 # The benchmark checks its own answers. Its writes are taken from the feed.
 BENCHMARK_KEY = re.compile(r"\{(?![wfqnt]\d+\})")
 
@@ -46,7 +50,8 @@ BENCHMARK_KEY = re.compile(r"\{(?![wfqnt]\d+\})")
 def alarm_module():
     """`arm ring KEY COUNTER DELAY` and `disarm ring KEY COUNTER` add 1 to COUNTER.
 
-    `arm` returns the due time, at which `ring` adds 1 to KEY.
+    `arm` returns the due time, at which `ring` adds 1 to KEY. `toil KEY` does that at once, after
+    a million divisions, which take milliseconds and little fuel.
     """
 
     def sized(data):
@@ -66,7 +71,10 @@ def alarm_module():
         b"timer_cancel": (i32 + i32, b""),
     }
     count, due, name = "4103 4201 1000 1a", "1001 4104 1002 7c", "4101 4102"
+    divisions = "427f" + "2000 ad 80 427f 85" * 8 + "1a"
+    toil = f"41c8d007 2100 0340 {divisions} 2000 4101 6b 2200 0d00 0b"
     code = {
+        b"toil": f"{toil} 4101 4201 1000 1a 4100",
         b"arm": f"{count} {name} {due} 1004 {due} 1003",
         b"disarm": f"{count} {name} 1005 4100",
         b"ring": "4101 4201 1000 1a 4100",
@@ -80,26 +88,6 @@ def alarm_module():
         + section(7, [sized(n) + bytes([0, first + i]) for i, n in enumerate(code)])
         + section(10, [sized(bytes.fromhex(f"00 {body} 0b")) for body in code.values()])
     )
-
-
-def ask(address, path, body=None, patience=6):
-    """Gives the answer's text and its log time."""
-    with contextlib.closing(http.client.HTTPConnection(address, timeout=patience)) as link:
-        try:
-            link.request("POST" if body else "GET", path, body and json.dumps(body))
-            reply = link.getresponse()
-            return reply.read().decode(), int(reply.getheader("lockstep-log-time-ms") or 0)
-        except (OSError, http.client.HTTPException):
-            return '{"status": "unknown"}', 0
-
-
-def wait_for(condition, what):
-    end = time.monotonic() + PATIENCE_S
-    while not (value := condition()):
-        if time.monotonic() > end:
-            raise TimeoutError(f"waited {PATIENCE_S} s for {what}")
-        time.sleep(0.2)
-    return value
 
 
 class Cluster:
@@ -205,18 +193,21 @@ class Cluster:
             for address in addresses
         )
 
-    def export(self):
+    def export(self, keep_in=None):
         done = self.command("export", self.endpoint(), check=False)
         if done.returncode:
             return None
         rows = [row for line in done.stdout.splitlines() if (row := row_of(json.loads(line)))]
         epoch = json.loads(done.stderr.splitlines()[-1])["epoch"]
+        if keep_in:
+            (keep_in / f"export-{epoch}").write_text(done.stdout)
         return {"epoch": epoch, "rows": rows, "ended_ms": time.time() * 1000}
 
     def export_after_timers(self):
         def settled():
             export, soon = self.export(), time.time() * 1000 + FAR_MS / 2
-            return export and all(due > soon for due in timers_of(export).values()) and export
+            is_done = export and all(due > soon for due in timers_of(export).values())
+            return is_done and not has_sent_calls(export) and export
 
         return wait_for(settled, "an export in which the due timers have run")
 
@@ -234,7 +225,10 @@ class Client:
     def __init__(self, cluster, large_slots=False):
         self.queues, self.padding = (3, 400) if large_slots else (60, 4)
         self.sequencers = list(cluster.addresses("seq").values())
-        self.attempts, self.with_ids, self.log_time = [], [], 0
+        self.attempts, self.with_ids, self.log_time, self.proxies = [], [], 0, []
+
+    def doors(self):
+        return self.proxies or self.sequencers
 
     def send(self, request, look_up=False):
         kind = "call" if "procedure" in request else "update" if "mutations" in request else "read"
@@ -242,7 +236,8 @@ class Client:
         if look_up:
             path, body = f"/v1/requests/{urllib.parse.quote(request['id'])}?timeout_ms=3000", None
         attempt = {"request": request, "look_up": look_up, "sent": time.monotonic()}
-        text, log_time = ask(random.choice(self.sequencers), path, body, patience=4)
+        attempt["door"] = random.choice(self.doors())
+        text, log_time = ask(attempt["door"], path, body, patience=4)
         self.log_time = max(self.log_time, log_time)
         attempt |= {"got": time.monotonic(), "answer": json.loads(text), "log_time": self.log_time}
         self.attempts.append(attempt)
@@ -308,7 +303,15 @@ class Run:
         self.stopping, self.resize, self.target = threading.Event(), None, options.partitions
         self.lanes, self.client = options.lanes, None
         self.record = {"ttl_s": options.ttl, "events": [], "incidents": [], "attempts": []}
-        self.record |= {"feed": [], "exports": [], "restores": []}
+        self.record |= {"has_proxies": bool(options.through), "ended": 0}
+        self.record |= {
+            "feed": [],
+            "exports": [],
+            "restores": [],
+            "views": [],
+            "streams": [],
+            "orders": [],
+        }
 
     def note(self, *event):
         self.record["events"].append(event)
@@ -325,6 +328,8 @@ class Run:
 
     def resize_once(self, rng):
         cluster = self.cluster
+        if self.stopping.wait(rng.uniform(0, self.options.rest)):
+            return None
         if self.options.lane_changes and rng.random() < self.options.lane_changes:
             self.lanes = rng.choice([n for n in range(1, 4) if n != self.lanes])
             flags = ["--dir", cluster.folder, "--lanes", self.lanes]
@@ -382,8 +387,10 @@ class Run:
         if fault == "kill-partition":
             group = rng.choice(sorted(cluster.addresses("rep")))[:-1]
             names = [group + zone for zone in "012"]
-        self.note(fault, *([] if fault in ("kill-all", "kill-resize", "cancel") else names))
-        if fault == "kill-all":
+        self.note(fault, *([] if fault in ("calm", "kill-all", "kill-resize", "cancel") else names))
+        if fault == "calm":
+            self.stopping.wait(10)
+        elif fault == "kill-all":
             cluster.kill_all()
             cluster.up()
         elif fault == "kill-resize":
@@ -420,7 +427,7 @@ class Run:
         time.sleep(rng.uniform(0, 2))
 
     def export_once(self, rng):
-        if export := self.cluster.export():
+        if export := self.cluster.export(self.folder):
             self.record["exports"].append(export)
         self.stopping.wait(rng.uniform(2, 8))
 
@@ -432,6 +439,8 @@ class Run:
             flags += ["--from", self.folder / "backup", "--dir", copy.folder]
             reached = json.loads(copy.command("restore", *flags).stdout)["epoch"]
             copy.up()
+            if self.options.traders:
+                switch(copy, "enable")
             client = Client(copy)
             ran = {line["id"]: line["position"]["epoch"] for line in self.record["feed"]}
             nearest = sorted(requests, key=lambda r: abs(ran.get(r["id"], 0) - reached))[:100]
@@ -444,6 +453,32 @@ class Run:
             self.record["restores"].append(copy.export_after_timers() | restored)
             self.note("restored", reached, partitions)
         shutil.rmtree(copy.folder)
+
+    def import_elsewhere(self, epoch):
+        """Into a new cluster. The import is killed twice, and repeated once it has finished."""
+        copy = Cluster(self.cluster.program, self.folder / "imported", self.options.port + 100)
+        with contextlib.closing(copy):
+            copy.up()
+            self.deploy(copy)
+            command = ("import", self.folder / f"export-{epoch}", copy.endpoint())
+            for _ in range(2):
+                process = copy.spawn("import", *command)
+                time.sleep(random.uniform(0.1, 0.8))
+                process.kill()
+            copy.command(*command)
+            copy.export_after_timers()
+            copy.command(*command)
+            imported = {"epoch": epoch, "attempts": []}
+            self.record["restores"].append(copy.export_after_timers() | imported)
+            self.note("imported", epoch)
+        shutil.rmtree(copy.folder)
+
+    def deploy(self, cluster):
+        (self.folder / "alarm.wasm").write_bytes(alarm_module())
+        examples = ["marketplace"] + ["exchange"] * bool(self.options.traders)
+        modules = [ROOT / "examples" / name / f"{name}.wasm" for name in examples]
+        for module in (self.folder / "alarm.wasm", *modules):
+            cluster.command("deploy", module, cluster.endpoint())
 
     def found(self):
         options, cluster = self.options, self.cluster
@@ -459,9 +494,7 @@ class Run:
         cluster.folder.mkdir()
         (cluster.folder / "cluster.toml").write_text(text)
         cluster.up()
-        (self.folder / "alarm.wasm").write_bytes(alarm_module())
-        for module in (self.folder / "alarm.wasm", ROOT / "examples/marketplace/marketplace.wasm"):
-            cluster.command("deploy", module, cluster.endpoint())
+        self.deploy(cluster)
 
     def drive(self):
         options, cluster, record = self.options, self.cluster, self.record
@@ -473,7 +506,7 @@ class Run:
         reader = cluster.spawn("feed", "changes", "--json", "--from", f"{first}.0", endpoint)
         coins = [{"key": f"{{w{n}}}/coins", "put": "100"} for n in range(WALLETS)]
         client.settle([{"id": "first", "mutations": coins}])
-        load = f"--players 5000 --rate {options.rate} --zipf 0.5"
+        load = f"--players 5000 --rate {options.rate} --zipf {options.zipf}"
         load += f" --drop-rate {options.drop_rate or options.rate // 2} {options.bench}"
         # Its own check needs every replica, so it must outlast the last fault.
         load += f" --seconds {options.seconds + 15} --seed {options.seed} --json"
@@ -482,12 +515,23 @@ class Run:
         if options.reader_away:
             reader.send_signal(signal.SIGSTOP)
         steps = [self.resize_once, self.fail_once, self.export_once] + [client.step] * 16
+        steps += [Browser(self).step] * 4 + [Watcher(self).step] * options.watchers
+        if options.traders:
+            traders = Traders(self)
+            steps += [traders.step] * options.traders + [traders.disable_payments]
+        if options.through:
+            proxies = Proxies(self, options.through == "one-address")
+            client.proxies, steps = proxies.addresses, [*steps, proxies.harm]
+        steps += Overload(self, options.overload).steps() if options.overload else []
         with ThreadPoolExecutor(len(steps)) as pool:
             jobs = [pool.submit(self.repeat, step, n) for n, step in enumerate(steps)]
             try:
                 self.stopping.wait(options.seconds)
             finally:
                 self.stopping.set()
+                record["ended"] = time.monotonic()
+        if options.overload and not any(event[0] == "relief" for event in record["events"]):
+            record["incidents"].append("no overload was relieved")
         record["incidents"] += [repr(job.exception()) for job in jobs if job.exception()]
         reader.send_signal(signal.SIGCONT)
         bench.wait(2 * PATIENCE_S)
@@ -517,14 +561,8 @@ class Run:
         self.restore(None, None, client.with_ids)
         for line in rng.sample(record["feed"], options.restores):
             self.restore(line["position"]["epoch"], rng.choice([None, 1, 2, 3]), client.with_ids)
-
-
-def code_of(answer):
-    return answer.get("reason", {}).get("code")
-
-
-def position_of(answer):
-    return answer["position"]["epoch"], answer["position"]["index"]
+        if options.restores and record["exports"][:-1]:
+            self.import_elsewhere(rng.choice(record["exports"][:-1])["epoch"])
 
 
 def date_of(request):
@@ -534,13 +572,6 @@ def date_of(request):
 def name_of(request):
     """A write's id, or else the key that it alone writes. A read has no name."""
     return request.get("id") or request.get("mutations", [{}])[0].get("key")
-
-
-def outcome_of(attempt):
-    answer = attempt["answer"].get("found") if attempt["look_up"] else attempt["answer"]
-    if answer and answer["status"] in OUTCOMES:
-        return position_of(answer), code_of(answer), answer.get("result", "")
-    return None
 
 
 def row_of(line):
@@ -625,7 +656,9 @@ class Model:
         if len(found) != len(export["rows"]):
             yield "a key comes twice"
         for key in rows.keys() | found.keys():
-            if rows.get(key) != found.get(key) and not key.startswith(TIMER_ROWS):
+            # The exchange's engine judges what its sent calls have done since.
+            is_judged = not (key.startswith(TIMER_ROWS) or ring_before and OWN_KEY.match(key))
+            if rows.get(key) != found.get(key) and is_judged:
                 yield f"{key} is {found.get(key)}, not {rows.get(key)}"
         # A timer that met a dead partition has been postponed, which the feed does not show.
         failed = [row for row in export["rows"] if "partition_unavailable" in row["value"]]
@@ -743,9 +776,11 @@ def judge(record):
             if not code and not line:
                 yield "feed", f"it lacks {subject} at {position}"
                 model.apply({"key": key, "after": value} for key, value in values.items())
-            if line and any(line.get(f) != requests[subject].get(f) for f in ("id", "args")):
+            # A proxy gives a write without an id one of its own.
+            fields = ("id", "args")[record["has_proxies"] and "id" not in requests[subject] :]
+            if line and any(line.get(f) != requests[subject].get(f) for f in fields):
                 yield "feed", f"{line} is not {requests[subject]}"
-        elif line.get("timer"):
+        elif line.get("timer") and line["procedure"] == "alarm.ring":
             values = model.plus(line["args"][0], 1)
             if model.timers.pop(line["args"][0], 2**64) > line["time_ms"]:
                 yield "timers", f"it ran early, twice or after it was cancelled: {line}"
@@ -757,6 +792,9 @@ def judge(record):
             model.apply(line["writes"])
             if values not in (None, {w["key"]: model.rows.get(w["key"]) for w in line["writes"]}):
                 yield "feed", f"{line} should write {values}"
+    yield from judge_views(record)
+    yield from judge_watches(record)
+    yield from judge_exchange(record)
 
 
 def doctored(record):
@@ -822,14 +860,26 @@ def doctored(record):
         yield part, without(part, "/call/alarm")
         yield part, edit(part, timers_of, postpone)
     yield "restored ids", edit("restores", lambda r: any(map(is_found, r["attempts"])), forget)
+    yield from doctored_views(record)
+    if record["orders"]:
+        yield from doctored_exchange(record)
+    if record["streams"]:
+        yield from doctored_watches(record)
 
 
 def passes(record):
     counts = Counter(event[0] for event in record["events"])
     counts.update(a["answer"]["status"] for a in record["attempts"])
     counts.update(code for a in record["attempts"] if (code := code_of(a["answer"])))
-    counts.update({part: len(record[part]) for part in ("attempts", "feed", "exports")})
+    counts.update(
+        {part: len(record[part]) for part in ("attempts", "feed", "exports", "views", "orders")}
+    )
+    for update in (it for stream in record["streams"] for it in stream["updates"]):
+        counts["watch: " + next(filter(update.get, ("ended", "stale", "fresh")), "change")] += 1
     print(dict(counts), "timers:", sum("timer" in line for line in record["feed"]), flush=True)
+    times = sorted(a["got"] for a in record["attempts"] if outcome_of(a))
+    pause_s = max((b - a for a, b in itertools.pairwise(times) if b < record["ended"]), default=0)
+    print(f"under load, at most {pause_s:.1f} s passed without an outcome")
     broken = Counter()
     for promise, evidence in judge(record):
         broken[promise] += 1
@@ -838,7 +888,11 @@ def passes(record):
     if broken:
         print("FAILED:", dict(broken))
         return False
-    caught = [any(found == lie for found, _ in judge(copy)) for lie, copy in doctored(record)]
+    judges = {"bounded reads": judge_views, "watches": judge_watches, "sent calls": judge_exchange}
+    caught = [
+        any(found == lie for found, _ in judges.get(lie, judge)(copy))
+        for lie, copy in doctored(record)
+    ]
     print(f"every promise held, and {sum(caught)} of {len(caught)} doctored records were rejected")
     return all(caught)
 
@@ -852,15 +906,27 @@ def main():
     parser.add_argument("--partitions", type=int, default=2)
     parser.add_argument("--lanes", type=int, default=2)
     parser.add_argument("--rate", type=int, default=400, help="the benchmark's trades a second")
+    parser.add_argument("--zipf", type=float, default=0.5, help="their skew")
     parser.add_argument("--drop-rate", type=int, help="its claims a second; by default half that")
     parser.add_argument("--bench", default="", help="more of its flags")
     parser.add_argument("--lane-changes", type=float, default=0, help="their share of the resizes")
+    parser.add_argument("--rest", type=float, default=0, help="the most seconds between resizes")
+    parser.add_argument("--overload", type=int, help="overload a partition, anew after so many s")
+    parser.add_argument(
+        "--watchers", type=int, default=0, help="connections, of about 25 watches each"
+    )
+    parser.add_argument(
+        "--through",
+        choices=["proxies", "one-address"],
+        help="call through proxies that fail. With one-address, those reach only a balancer (root)",
+    )
+    parser.add_argument("--traders", type=int, default=0, help="callers of the example exchange")
     parser.add_argument("--ttl", type=int, default=600, help="a dated id's window, in seconds")
     parser.add_argument("--restores", type=int, default=3, help="how many, to random epochs")
     parser.add_argument(
         "--faults",
         default="kill,pause,wipe,roll-back,kill-all,kill-resize",
-        help="there are also kill-partition and cancel",
+        help="there are also kill-partition, cancel and calm",
     )
     parser.add_argument("--packed", action="store_true", help="as every third seed is")
     parser.add_argument("--large-slots", action="store_true", help="grow three slots to many pages")

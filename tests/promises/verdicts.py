@@ -45,6 +45,7 @@ RANDOM = {
     "tokens": ["-worlds", "chase,cut,market,tally", "-faults", "copied,copied,storm,outage", "-lanes", "1", "-secure"],
     "windows": ["-worlds", "mix,fee,chase,tally", "-faults", "storm,outage,majority", "-ttl", "2"],
     "packed": ["-worlds", "mix,fee,drop,market,tally", "-lanes", "2", "-partitions", "4", "-packed"],
+    "transfers": ["-worlds", "mix,tally", "-faults", "transfer", "-seconds", "120", "-lanes", "1", "-partitions", "1", "-ballast", "200", "-bench", "--rate 100", "-settings", "cache_mb = 8,checkpoint_interval_s = 2"],
     "doctor": ["-worlds", "mix,fee,tally", "-faults", "storm,majority", "-seconds", "30", "-doctor"],
 }
 # The rows that only some of those runs judge, by any finding.
@@ -52,7 +53,7 @@ BY_FAULT = {"clocks": ["G17"], "folders": ["G18", "G19"], "lanes": ["G18", "G19"
 # The runs of resizes.py, and the rows that each of its judgements stands for.
 RESIZES = {"slots": [], "relaned": ["--lane-changes", "1", "--partitions", "3"]}
 RESIZE_ROWS = {"service": "N7 N1", "restores": "N2", "restored ids": "N3", "outcomes": "N6 N8", "ids": "N6 G7", "reads": "N8 N6", "order": "N8", "saved": "G20", "refused": "G6",
-               "timers": "N9 N10", "feed": "N17", "exports": "N18 N6 N9", "time": "N19"}
+               "timers": "N9 N10", "feed": "N17", "exports": "N18 N6 N9", "time": "N19", "bounded reads": "G29"}
 # The groups of directed.py with their cores, the longest first.
 DIRECTED = {"recovery": 4, "fairness": 4, "absence": 2, "outage": 1, "lifetime": 2, "operations": 2, "repeats": 2, "remedies": 2, "versions": 2, "touched": 1,
             "drills": 2, "rejoins": 1, "revivals": 1, "shelved": 3, "drops": 3, "stops": 1, "eras": 1, "deadlines": 1, "backups": 1,
