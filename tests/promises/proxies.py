@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from calls import wait_for
 
 COUNT = 3
+FIRST_PORT = 90
 CLONE_NEWNET = 0x40000000
 
 
@@ -68,9 +69,14 @@ class Proxies:
         if one_address:
             self.home.submit(leave_network).result()
             self.balancer = relay(self.home.submit(listen).result(), self.dial_sequencer)
-        self.processes, self.addresses = [None] * COUNT, [None] * COUNT
-        for at in range(COUNT):
+        self.processes, self.addresses = [None] * COUNT, []
+        self.inner = [f"127.0.0.1:{run.options.port + FIRST_PORT + at}" for at in range(COUNT)]
+        for at, inner in enumerate(self.inner):
+            self.addresses.append(self.outer(inner) if one_address else inner)
             self.start(at)
+
+    def outer(self, inner):
+        return relay(listen(), lambda: self.home.submit(dial, inner).result())
 
     def dial_sequencer(self):
         return dial(random.choice(list(self.cluster.addresses("seq").values())))
@@ -80,15 +86,11 @@ class Proxies:
             if not self.processes[at] or self.processes[at].poll() is not None:
                 self.starts += 1
                 way = f"--endpoint={self.balancer}" if self.one_address else self.cluster.endpoint()
-                command = (f"proxy-{self.starts}", "proxy", "--listen", "127.0.0.1:0", way)
+                command = (f"proxy-{self.starts}", "proxy", "--listen", self.inner[at], way)
                 self.processes[at] = self.home.submit(self.cluster.spawn, *command).result()
-            return self.cluster.output(f"proxy-{self.starts}").split()[1:2]
+            return "ready" in self.cluster.output(f"proxy-{self.starts}")
 
-        [address] = wait_for(is_ready, "a proxy")
-        if self.one_address:
-            inner = address
-            address = relay(listen(), lambda: self.home.submit(dial, inner).result())
-        self.addresses[at] = address
+        wait_for(is_ready, "a proxy")
 
     def harm(self, rng):
         """The first is spared, so that one lives through all the cluster's faults."""

@@ -32,6 +32,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from callers import Caller, judge_saved
 from calls import OUTCOMES, PATIENCE_S, WALLETS, ask, code_of, outcome_of, position_of, wait_for
 from exchange import OWN_KEY, Traders, doctored_exchange, has_sent_calls, judge_exchange, switch
 from overload import Overload
@@ -303,7 +304,7 @@ class Run:
         self.stopping, self.resize, self.target = threading.Event(), None, options.partitions
         self.lanes, self.client = options.lanes, None
         self.record = {"ttl_s": options.ttl, "events": [], "incidents": [], "attempts": []}
-        self.record |= {"has_proxies": bool(options.through), "ended": 0}
+        self.record |= {"is_given_ids": bool(options.through), "ended": 0, "saved": []}
         self.record |= {
             "feed": [],
             "exports": [],
@@ -522,6 +523,10 @@ class Run:
         if options.through:
             proxies = Proxies(self, options.through == "one-address")
             client.proxies, steps = proxies.addresses, [*steps, proxies.harm]
+            record["spared_proxy"] = proxies.addresses[0]
+            for command in options.conform:
+                ways = [random.choice(proxies.addresses[1:]), ",".join(client.sequencers)]
+                steps += [Caller(self, command, endpoints).step for endpoints in ways]
         steps += Overload(self, options.overload).steps() if options.overload else []
         with ThreadPoolExecutor(len(steps)) as pool:
             jobs = [pool.submit(self.repeat, step, n) for n, step in enumerate(steps)]
@@ -776,8 +781,8 @@ def judge(record):
             if not code and not line:
                 yield "feed", f"it lacks {subject} at {position}"
                 model.apply({"key": key, "after": value} for key, value in values.items())
-            # A proxy gives a write without an id one of its own.
-            fields = ("id", "args")[record["has_proxies"] and "id" not in requests[subject] :]
+            # A proxy or a client gives a write without an id one of its own.
+            fields = ("id", "args")[record["is_given_ids"] and "id" not in requests[subject] :]
             if line and any(line.get(f) != requests[subject].get(f) for f in fields):
                 yield "feed", f"{line} is not {requests[subject]}"
         elif line.get("timer") and line["procedure"] == "alarm.ring":
@@ -792,6 +797,7 @@ def judge(record):
             model.apply(line["writes"])
             if values not in (None, {w["key"]: model.rows.get(w["key"]) for w in line["writes"]}):
                 yield "feed", f"{line} should write {values}"
+    yield from judge_saved(record)
     yield from judge_views(record)
     yield from judge_watches(record)
     yield from judge_exchange(record)
@@ -921,6 +927,12 @@ def main():
         help="call through proxies that fail. With one-address, those reach only a balancer (root)",
     )
     parser.add_argument("--traders", type=int, default=0, help="callers of the example exchange")
+    parser.add_argument(
+        "--conform",
+        action="append",
+        default=[],
+        help="with --through: a client's `conform` command, to pay through a proxy and directly",
+    )
     parser.add_argument("--ttl", type=int, default=600, help="a dated id's window, in seconds")
     parser.add_argument("--restores", type=int, default=3, help="how many, to random epochs")
     parser.add_argument(

@@ -86,14 +86,12 @@ def judge_views(record):
         if view["rows"] != rows:
             odd = sorted(view["rows"].items() ^ rows.items())
             yield "bounded reads", f"{odd} differ in {view}"
-    answered, by_door = Answered(record["attempts"]), defaultdict(list)
-    for attempt in record["attempts"]:
-        by_door[attempt["door"]].append(attempt)
-    by_door = {door: Answered(attempts) for door, attempts in by_door.items()}
+    answered, proxy = Answered(record["attempts"]), record.get("spared_proxy")
+    by_proxy = Answered([it for it in record["attempts"] if it["door"] == proxy])
     for view in record["views"]:
         due = max(answered.before(view["sent"] - view["age_ms"] / 1000), view.get("min_epoch", 0))
-        if view["node"] in by_door and "min_epoch" not in view:
-            due = max(due, by_door[view["node"]].before(view["sent"]))
+        if view["node"] == proxy and "min_epoch" not in view:
+            due = max(due, by_proxy.before(view["sent"]))
         if view["age_ms"] > view["max_age_ms"] or view["epoch"] < due:
             yield "bounded reads", f"epoch {due} had been answered: {view}"
 
