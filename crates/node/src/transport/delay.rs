@@ -56,17 +56,25 @@ impl Transport {
         // The delay starts when a turn ends.
         let now = self.seat.now();
         self.release_at = NEVER;
-        for (key, connection) in &self.connections {
+        // A sequencer has hundreds of connections, and only these can have bytes.
+        let mut keys = std::mem::take(&mut self.delaying);
+        keys.extend(&self.to_write);
+        keys.sort_unstable();
+        keys.dedup();
+        for key in keys {
+            let Some(connection) = self.connections.get(key) else { continue };
             let is_far = connection.peer.is_some_and(|peer| peer.zone() != self.me.zone());
             let one_way = one_way[usize::from(is_far)];
             if let Some(channel) = connection.link.stream.channel() {
                 channel.trunk.lock().one_way = one_way;
                 continue;
             }
-            let (has_released, due) = connection.link.lock().advance_delay(now, one_way);
+            let mut link = connection.link.lock();
+            let (has_released, due) = link.advance_delay(now, one_way);
             if has_released {
                 self.to_write.push(key);
             }
+            self.delaying.extend((!link.outbox.is_empty()).then_some(key));
             self.release_at = self.release_at.min(due);
         }
     }

@@ -98,6 +98,8 @@ pub struct Transport {
     delays: Option<[Duration; 2]>,
     /// No delayed bytes are due before this.
     release_at: Time,
+    /// The connections that had bytes when they were last delayed.
+    delaying: Vec<usize>,
     ask_at: Time,
     complain_at: Time,
     accept_at: Time,
@@ -128,6 +130,7 @@ impl Transport {
             bulk: Bulk::new(me, reactor.inbox()),
             delays: cluster.settings.link_delays(),
             release_at: NEVER,
+            delaying: Vec::new(),
             cluster,
             membership,
             announced: reactor.inbox(),
@@ -183,15 +186,26 @@ impl Transport {
         deadline: Time,
         deliver: impl FnMut(Time, NodeId, Message),
     ) -> Result<Time, NodeError> {
-        let now = self.wait(reactor, deadline.min(self.deadline()))?;
-        self.deliver(reactor, now, deliver).map(|()| now)
+        loop {
+            let now = self.wait(reactor, deadline.min(self.deadline()))?;
+            if !reactor.events().is_empty() || now >= deadline.min(self.turn_deadline()) {
+                return self.deliver(reactor, now, deliver).map(|()| now);
+            }
+            // A real link's delay would cost the core no turn.
+            self.delay_links();
+            self.write(now);
+        }
     }
 
     /// When the next turn must begin, even if the reactor has no event.
     pub fn deadline(&self) -> Time {
+        self.turn_deadline().min(self.release_at)
+    }
+
+    fn turn_deadline(&self) -> Time {
         let read_at = if self.to_read.is_empty() { NEVER } else { Time::default() };
         let gossip = self.gossip.as_ref().filter(|_| self.charter.is_some());
-        read_at.min(gossip.map_or(NEVER, Gossip::deadline)).min(self.chores_at).min(self.release_at)
+        read_at.min(gossip.map_or(NEVER, Gossip::deadline)).min(self.chores_at)
     }
 
     /// [`Transport::receive`] for a reactor that has waited already.
