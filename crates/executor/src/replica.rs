@@ -61,6 +61,8 @@ pub struct Replica {
     next_recheck: Time,
     /// When the state that is running was restored.
     restored_at: Time,
+    /// When a reader or a sibling last wanted something of it.
+    asked_at: Time,
     draining: bool,
     fault: Option<Fault>,
 }
@@ -124,6 +126,7 @@ impl Replica {
             watches: Watches::default(),
             reported: None,
             next_record_share: now,
+            asked_at: now,
             next_recheck: now,
             restored_at: now,
             draining: false,
@@ -160,6 +163,9 @@ impl Replica {
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
         let context = &mut self.context;
         context.now = now;
+        if is_question(from, &message) {
+            self.asked_at = now;
+        }
         match (&mut self.phase, message) {
             (_, Message::Sibling(Sibling::Offer { search, ticket, watermark, is_active })) => self
                 .donor_search
@@ -234,6 +240,7 @@ impl Replica {
     /// read after the read came.
     pub fn read(&mut self, now: Time, id: ReadId, read: BoundedRead) {
         self.context.now = now;
+        self.asked_at = now;
         self.reads.take(id, read, &mut self.context);
     }
 
@@ -373,6 +380,14 @@ impl Replica {
             running.pace_meter.turn_took(took);
             running.load_meter.window.busy += took;
         }
+    }
+
+    /// Whether it keeps up in batches, and nobody is likely to wait for its next turn.
+    pub fn is_patient(&self) -> bool {
+        let now = self.context.now;
+        matches!(&self.phase, Phase::Running(it) if !it.is_active(now) && it.impediment(now).is_none())
+            && now - self.asked_at > self.context.settings.report_interval
+            && self.watches.count() == 0
     }
 
     /// Whether nothing waits for the checkpoint under way, so that it may be stored slowly.
@@ -673,5 +688,16 @@ impl Replica {
 
     fn note(&mut self, result: Result<(), Fault>) {
         self.fault = self.fault.take().or(result.err());
+    }
+}
+
+/// Whether the sender waits for the reply, and is likely to ask again then.
+fn is_question(from: NodeId, message: &Message) -> bool {
+    match message {
+        Message::Sibling(it) => matches!(it, Sibling::WantSlices { .. } | Sibling::WantPieces { .. }),
+        Message::Relay { body, .. } => {
+            matches!(from, NodeId::Replica(..)) || matches!(**body, Relayed::Reads { .. })
+        }
+        _ => false,
     }
 }

@@ -261,6 +261,7 @@ fn run_core(
         changes.run(take(Urgency::Changes));
         tables.let_checkpoint_rest(core.checkpoint_has_time());
         background.run(take(Urgency::Background));
+        reactor.seat().set_patient(core.is_patient());
         core.turn_took(reactor.now() - now);
         vitals.tick(now, reactor, || core.status(now).counters);
         doubted.review(now, || {

@@ -68,6 +68,7 @@ impl SharedTrunks {
     /// They are served for as long as the process lives.
     pub fn start(host: &Arc<Host>, prepare_thread: fn()) -> io::Result<SharedTrunks> {
         let mut reactor = Reactor::on(host)?;
+        reactor.seat().set_patient(true);
         let trunks = Arc::new(Mutex::new(Trunks::new(reactor.seat().clone())));
         let shared = SharedTrunks(trunks.clone());
         let turn = move |reactor: &Reactor, now| {

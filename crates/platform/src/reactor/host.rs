@@ -11,6 +11,9 @@
 //! blocked turn hardly delays the other seats, and a heavy load gets a thread for each seat. A host with one seat is a
 //! plain event loop.
 //!
+//! Nobody waits for the turns of a *patient* seat, such as a replica that trails. A round of those would otherwise take
+//! every processor of the machine at once. So while all seats are patient, help comes only after [`PATIENCE`].
+//!
 //! `epoll` counts its timeout in whole milliseconds, a fifth of an epoch, so deadlines use a timer
 //! descriptor. Most deadlines are timeouts that only ever move away. A system call in every turn would
 //! be wasted on those, and a needless wake-up costs far more than one call. So the timer is moved back
@@ -40,6 +43,8 @@ use crate::threads;
 
 /// Several times a wake-up's cost, and a small part of a tick. See `journal/packed-replicas.md`.
 const RELIEF_AFTER: Duration = Duration::from_micros(500);
+/// Long enough for several of a trailing replica's batches, and short beside the time between two.
+const PATIENCE: Duration = Duration::from_millis(5);
 const MAX_SLEEP: Duration = Duration::from_secs(3600);
 /// The token of events that do nothing but end the poll. Any other is a seat and one of its keys.
 const INTERRUPT: Token = Token(usize::MAX);
@@ -73,6 +78,7 @@ struct State {
     /// The threads that run a turn, and those that have been woken and have yet to run.
     running: usize,
     waking: usize,
+    urgent_seats: usize,
     /// A moving average.
     usual_turn: Duration,
     /// The seat that waits for the end of the round.
@@ -86,6 +92,7 @@ struct State {
 struct Seat {
     events: Vec<Event>,
     phase: Phase,
+    is_patient: bool,
     /// While it waits for the end of a round: when its turn comes at the latest.
     closes_at: Option<Time>,
     turn: Option<&'static mut Turn<'static>>,
@@ -107,7 +114,8 @@ enum Phase {
 /// A timer that runs while no thread is idle.
 struct Relief {
     timer: Arc<OwnedFd>,
-    is_running: bool,
+    /// Zero while it is stopped.
+    interval: Duration,
 }
 
 type Guard<'a> = MutexGuard<'a, State>;
@@ -134,6 +142,7 @@ impl Host {
             state.relief = Some(Relief::start(Arc::downgrade(self))?);
         }
         state.seats.push(Seat::default());
+        state.urgent_seats += 1;
         Ok(state.seats.len() - 1)
     }
 
@@ -173,6 +182,12 @@ impl Host {
         state.closer = Some(seat);
         state.seats[seat].closes_at.get_or_insert(now + RELIEF_AFTER);
         self.rest(&mut state, seat);
+    }
+
+    pub(super) fn set_patient(&self, seat: usize, is_patient: bool) {
+        let mut state = self.lock();
+        let was_patient = mem::replace(&mut state.seats[seat].is_patient, is_patient);
+        state.urgent_seats = state.urgent_seats + usize::from(was_patient) - usize::from(is_patient);
     }
 
     pub(super) fn take_events(&self, seat: usize) -> Vec<Event> {
@@ -224,7 +239,8 @@ impl Host {
         state.set_relief(!is_watched);
         (state.seats[seat].closes_at, state.running) = (None, state.running + 1);
         state.closer.take_if(|closer| *closer == seat);
-        let shares = (state.usual_turn * state.due.len() as u32).div_duration_f32(RELIEF_AFTER);
+        let work = state.usual_turn * state.due.len() as u32;
+        let shares = if state.is_patient() { 0.0 } else { work.div_duration_f32(RELIEF_AFTER) };
         let threads = self.max_round_threads.min(1 + shares as usize);
         (state.running + state.waking..threads).for_each(|_| state.wake_a_sleeper());
         let began = (!state.due.is_empty()).then(Instant::now);
@@ -349,11 +365,15 @@ impl State {
         }
     }
 
+    fn is_patient(&self) -> bool {
+        self.urgent_seats == 0
+    }
+
     fn set_relief(&mut self, runs: bool) {
-        if let Some(relief) = self.relief.as_mut().filter(|it| it.is_running != runs) {
-            let interval = if runs { RELIEF_AFTER } else { Duration::ZERO };
+        let interval = if self.is_patient() { PATIENCE } else { RELIEF_AFTER } * u32::from(runs);
+        if let Some(relief) = self.relief.as_mut().filter(|it| it.interval != interval) {
             set_timer(&relief.timer, interval, interval);
-            relief.is_running = runs;
+            relief.interval = interval;
         }
     }
 }
@@ -370,7 +390,7 @@ impl Seat {
 impl Relief {
     fn start(host: Weak<Host>) -> io::Result<Relief> {
         let timer = Arc::new(new_timer()?);
-        let relief = Relief { timer: timer.clone(), is_running: false };
+        let relief = Relief { timer: timer.clone(), interval: Duration::ZERO };
         threads::spawn("relief", move || {
             loop {
                 _ = rustix::io::read(&*timer, &mut [0; size_of::<u64>()]);

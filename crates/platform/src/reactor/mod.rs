@@ -82,6 +82,11 @@ impl Seat {
     pub fn wake_after_round(&self) {
         self.host.wake_after_round(self.number);
     }
+
+    /// Says whether its turns may wait a few milliseconds for the other seats' turns. At first they may not.
+    pub fn set_patient(&self, is_patient: bool) {
+        self.host.set_patient(self.number, is_patient);
+    }
 }
 
 impl Reactor {
