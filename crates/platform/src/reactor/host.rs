@@ -212,7 +212,7 @@ impl Host {
             (state.seats[me].phase, state.seats[me].turn) = (Phase::Idle { until: deadline }, turn);
             self.rest(&mut state, me);
             while state.seats[me].phase != Phase::Away {
-                state = match state.next_due(me, self.max_round_threads) {
+                state = match state.due.pop_front() {
                     Some(seat) => self.run_turn(state, seat, events),
                     None if state.poller.is_none() => self.poll(state, me),
                     None => Host::sleep(state, me),
@@ -292,14 +292,7 @@ impl Host {
         let mut timeout = (!may_sleep).then_some(Duration::ZERO);
         // A process that was paused is interrupted here. It must read what has come meanwhile
         // before it looks at the clock, or it would take every peer for silent.
-        found.clear();
-        if may_sleep && crate::SPINS.load(std::sync::atomic::Ordering::Relaxed) {
-            let began = Instant::now();
-            while found.is_empty() && began.elapsed() < Duration::from_millis(1) {
-                _ = poll.poll(found, Some(Duration::ZERO));
-            }
-        }
-        while found.is_empty() && let Err(error) = poll.poll(found, timeout) {
+        while let Err(error) = poll.poll(found, timeout) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
             timeout = Some(Duration::ZERO);
         }
@@ -365,18 +358,7 @@ impl State {
         self.poller.as_mut().is_some_and(|(_, may_sleep)| mem::take(may_sleep))
     }
 
-    fn next_due(&mut self, me: usize, homes: usize) -> Option<usize> {
-        if self.due.len() > 1 && crate::trial() & 512 != 0 {
-            let at = self.due.iter().position(|seat| seat % homes == me % homes);
-            return self.due.remove(at.unwrap_or(self.due.len() - 1));
-        }
-        self.due.pop_front()
-    }
-
     fn wake_a_sleeper(&mut self) {
-        if crate::trial() & 512 != 0 {
-            self.sleepers.sort_unstable_by_key(|&it| std::cmp::Reverse(it));
-        }
         if let Some(seat) = self.sleepers.pop() {
             self.waking += 1;
             self.seats[seat].alarm.notify_one();
@@ -384,7 +366,7 @@ impl State {
     }
 
     fn is_patient(&self) -> bool {
-        self.urgent_seats == 0 && crate::trial() & 256 != 0
+        self.urgent_seats == 0
     }
 
     fn set_relief(&mut self, runs: bool) {

@@ -115,7 +115,7 @@ impl Frames {
 
     /// Whether this sequencer sends so many frames that saving some is worth a delay.
     pub fn is_busy(&self, now: Time, tuning: &PathTuning) -> bool {
-        now < self.count_ends + tuning.budget_period && self.counts[1] > tuning.spare_frames.min(32)
+        now < self.count_ends + tuning.budget_period && self.counts[1] > tuning.spare_frames
     }
 
     /// Ends a turn. Adds to `messages` all that leaves with them, and returns when more will be due.

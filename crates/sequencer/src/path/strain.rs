@@ -61,7 +61,6 @@ impl Strain {
         let has_room = 8 * self.short_tick <= context.settings.election_timeout;
         let is_long =
             has_room && frames >= tuning.path.min_frames_for_long_tick && 2 * strained >= lanes;
-        let is_long = match crate::context::trial() & 3 { 0 => is_long, 3 => false, _ => true };
         self.short_tick * if is_long { 2 } else { 1 }
     }
 }
