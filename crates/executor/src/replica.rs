@@ -55,8 +55,6 @@ pub struct Replica {
     reads: Reads,
     watches: Watches,
     reported: Option<(Watermark, Time)>,
-    /// When to tell the siblings this replica's share for records again.
-    next_record_share: Time,
     /// Suspicion is ignored until then, so that a lasting difference cannot keep the partition down.
     next_recheck: Time,
     /// When the state that is running was restored.
@@ -125,7 +123,6 @@ impl Replica {
             reads: Reads::default(),
             watches: Watches::default(),
             reported: None,
-            next_record_share: now,
             asked_at: now,
             next_recheck: now,
             restored_at: now,
@@ -365,7 +362,6 @@ impl Replica {
         }
         self.report_checkpoint();
         self.report_progress();
-        self.report_record_share();
         effects.messages.append(&mut self.context.effects.messages);
         effects.jobs.append(&mut self.context.effects.jobs);
         effects.answers.append(&mut self.context.effects.answers);
@@ -647,7 +643,7 @@ impl Replica {
         }
     }
 
-    /// Tells the siblings which inputs to archive for this replica, and which it has for them.
+    /// Tells the siblings which inputs to archive for this replica, which it has for them, and its share for records.
     fn report_progress(&mut self) {
         let context = &mut self.context;
         if context.now < context.next_progress {
@@ -673,16 +669,7 @@ impl Replica {
                 sibling,
                 Sibling::Progress { done: done.clone(), archived_after, is_serving, is_active },
             );
-        }
-    }
-
-    fn report_record_share(&mut self) {
-        let context = &mut self.context;
-        if context.now >= self.next_record_share {
-            self.next_record_share = context.now + context.tuning.executor.hash_interval;
-            for sibling in context.siblings() {
-                context.send(sibling, Sibling::RecordShare(context.settings.memory.record_bytes));
-            }
+            context.send(sibling, Sibling::RecordShare(context.settings.memory.record_bytes));
         }
     }
 

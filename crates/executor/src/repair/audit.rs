@@ -138,6 +138,10 @@ impl Audit {
                     context.send(peer.node, Sibling::WantHash(epoch));
                 }
             }
+            // The report of progress is as frequent, and so shares these frames.
+            if newest.is_none() {
+                context.next_progress = context.now;
+            }
             let tuning = &context.tuning.executor;
             self.next = context.now
                 + if newest.is_some() { tuning.dispute_interval } else { tuning.hash_interval };
