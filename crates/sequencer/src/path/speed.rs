@@ -108,13 +108,17 @@ impl<const COUNT: usize> Samples<COUNT> {
         Some(around.iter().sum::<Duration>() / around.len() as u32)
     }
 
-    /// Whether the newest samples differ much from the rest. One stray sample does not count.
+    /// Whether the newest samples differ much from the rest. One stray sample does not count, and nor do stalls like
+    /// those that the rest have too.
     fn show_change(&self, tuning: &PathTuning) -> bool {
         let Some(usual) = self.upper_quartile() else { return true };
         let mut newest: [_; NEWEST_PINGS] = std::array::from_fn(|age| self.0[age]);
         newest.sort_unstable();
         let lately = newest[NEWEST_PINGS - 2];
-        is_much_slower(lately.max(usual), lately.min(usual), tuning)
+        let mut older = Vec::from_iter(self.0.iter().skip(NEWEST_PINGS).copied());
+        let rank = older.len() * 15 / 16;
+        let usual_stall = *older.select_nth_unstable(rank).1;
+        is_much_slower(lately, usual_stall, tuning) || is_much_slower(usual, lately, tuning)
     }
 }
 
