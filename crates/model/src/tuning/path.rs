@@ -69,6 +69,8 @@ impl PathTuning {
         let budget_period = tick.min(base.report_interval / 10);
         let silent_after = tick + base.round_trip * 2;
         let trail = (base.round_trip.min(tick) * 6).min(base.report_interval * 3 / 10);
+        // A tick is long to save CPU, and so are the batches then.
+        let trail = trail.max(tick.min(base.round_trip * 2).min(budget_period) * 9 / 2);
         PathTuning {
             tick,
             wait_for_lanes: tick / 5,
