@@ -681,7 +681,9 @@ impl Replica {
 /// Whether the sender waits for the reply, and is likely to ask again then.
 fn is_question(from: NodeId, message: &Message) -> bool {
     match message {
-        Message::Sibling(it) => matches!(it, Sibling::WantSlices { .. } | Sibling::WantPieces { .. }),
+        Message::Sibling(it) => {
+            matches!(it, Sibling::WantSlices { .. } | Sibling::WantPieces { .. })
+        }
         Message::Relay { body, .. } => {
             matches!(from, NodeId::Replica(..)) || matches!(**body, Relayed::Reads { .. })
         }

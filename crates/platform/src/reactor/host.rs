@@ -187,7 +187,8 @@ impl Host {
     pub(super) fn set_patient(&self, seat: usize, is_patient: bool) {
         let mut state = self.lock();
         let was_patient = mem::replace(&mut state.seats[seat].is_patient, is_patient);
-        state.urgent_seats = state.urgent_seats + usize::from(was_patient) - usize::from(is_patient);
+        state.urgent_seats =
+            state.urgent_seats + usize::from(was_patient) - usize::from(is_patient);
     }
 
     pub(super) fn take_events(&self, seat: usize) -> Vec<Event> {

@@ -234,7 +234,7 @@ mod tests {
         assert!(reactor.wait(deadline).unwrap() >= deadline);
     }
 
-    /// The turns all block until each has begun, however few threads were awake.
+    /// The turns all block until each has begun, however few threads were awake. In half of the rounds all are patient.
     #[test]
     fn a_turn_that_blocks_holds_up_no_other_seat() {
         const SEATS: usize = 5;
@@ -243,8 +243,9 @@ mod tests {
         std::thread::scope(|scope| {
             for mut reactor in reactors {
                 let (meeting, mut due, mut turns) = (&meeting, start, 0);
-                let turn = move |_: &Reactor, now| {
+                let turn = move |reactor: &Reactor, now| {
                     assert!(now >= due);
+                    reactor.seat().set_patient(turns % 4 < 2);
                     meeting.wait();
                     (turns, due) = (turns + 1, due + Duration::from_millis(10));
                     if turns < 20 { ControlFlow::Continue(due) } else { ControlFlow::Break(()) }

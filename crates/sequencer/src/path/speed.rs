@@ -353,6 +353,18 @@ mod tests {
     }
 
     #[test]
+    fn stalls_are_a_change_only_on_a_machine_that_had_none_so_long() {
+        let shows_change = |usual_stall: Duration, stall: Duration| {
+            let mut samples = Samples::<PINGS>::default();
+            (0..PINGS).for_each(|ping| samples.add(if ping % 8 == 0 { usual_stall } else { MS }));
+            [stall, MS, stall].into_iter().for_each(|it| samples.add(it));
+            samples.show_change(&tuning().path)
+        };
+        assert!(shows_change(MS, 5 * MS) && shows_change(5 * MS, 20 * MS));
+        assert!(!shows_change(5 * MS, 5 * MS) && !shows_change(MS, MS));
+    }
+
+    #[test]
     fn one_long_sync_does_not_count_but_a_run_of_them_does() {
         let (mut speed, tuning) = (speed(MS, at(0)), tuning().path);
         speed.synced(500 * MS, at(0));
