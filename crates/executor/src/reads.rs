@@ -48,6 +48,8 @@ pub struct Reads {
     floors: Floors,
     /// The past is kept until then.
     wanted_until: Option<Time>,
+    /// Until then it asks for each epoch at once, since its callers have seen epochs that trailing replicas lack.
+    prompt_until: Time,
     pub wall_ms: u64,
     /// Runs of [`Replied`], by the sequencer and its boot.
     replies: BTreeMap<(NodeId, u64), Vec<u8>>,
@@ -188,7 +190,10 @@ impl Reads {
         if let Some(dispatcher) = dispatcher
             && let Some(ticket) = ask_if_due(&mut self.floors, now, context)
         {
-            context.send(dispatcher, Up::WantFloor { ticket, is_watched: false });
+            context.send(
+                dispatcher,
+                Up::WantFloor { ticket, is_watched: now.time < self.prompt_until },
+            );
         }
     }
 
@@ -254,7 +259,15 @@ impl Reads {
         context: &mut Context,
     ) -> Result<Epoch, Unserved> {
         let tuning = &context.tuning.reads;
-        let awaited_epochs = if *trails { 0 } else { tuning.max_awaited_epochs };
+        let is_prompt = !*trails || context.now < self.prompt_until;
+        let awaited_epochs = if is_prompt { tuning.max_awaited_epochs } else { 0 };
+        // A prompt replica cannot tell exactly what it would lack otherwise.
+        if let Reader::Caller(_, bound) = read.from
+            && *trails
+            && bound.min_epoch > received.back(awaited_epochs)
+        {
+            self.prompt_until = context.now + tuning.prompt_for;
+        }
         let behind = match read.from {
             Reader::Caller(_, bound) if bound.min_epoch.back(awaited_epochs) > *received => {
                 return Err(Unserved::Declined(Decline::Behind));

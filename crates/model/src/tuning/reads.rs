@@ -18,6 +18,8 @@ pub struct ReadTuning {
     pub patience: Duration,
     /// A replica that lacks more of the epochs that a caller has seen does not wait, since a sibling is ahead.
     pub max_awaited_epochs: u64,
+    /// For how long a trailing replica is fed at once after such a caller. It outlasts the rest that clients give it.
+    pub prompt_for: Duration,
     /// About the most that reads add to a replica's turn.
     pub turn_nanos: usize,
     /// The reads that may wait at one node, and their size.
@@ -35,6 +37,7 @@ impl ReadTuning {
             hedge_after: 2 * (base.round_trip + base.epoch_interval),
             patience: base.report_interval * 5 / 2 + 8 * base.round_trip,
             max_awaited_epochs: 3,
+            prompt_for: 50 * base.report_interval,
             turn_nanos: base.limit(100_000, 1000),
             max_waiting_bytes: base.limit(16 << 20, 16 << 10),
             max_unread_watch_bytes: base.limit(2 << 20, 2 << 10),
