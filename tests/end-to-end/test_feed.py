@@ -8,7 +8,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import closing
 from pathlib import Path
 
@@ -184,3 +184,22 @@ def test_postgres_gets_each_trade_once_whatever_restarts(
     query = "SELECT epoch, index, request_id, seller, price FROM trades ORDER BY epoch, index"
     eventually(lambda: postgres.rows(query)[-1] == told[-1])
     assert postgres.rows(query) == told
+
+
+def test_readers_of_single_tags_miss_nothing_while_they_keep_up(cluster: Cluster) -> None:
+    async def read(feed: AsyncIterator[lockstep.FeedPage], count: int) -> list[bytes | None]:
+        values: list[bytes | None] = []
+        while len(values) < count:
+            values += [it.writes[0].after for it in (await anext(feed)).transactions]
+        return values
+
+    async def story() -> None:
+        async with asyncio.timeout(TIMEOUT_S), await lockstep.connect(cluster.endpoint) as client:
+            feeds = [client.feed(prefixes=[f"{{t{tag}}}/", "{none}"]) for tag in range(5)]
+            await asyncio.gather(*map(anext, feeds))
+            reading = asyncio.gather(*(read(feed, 20) for feed in feeds))
+            for number in range(100):
+                await client.execute(lockstep.Update().put(f"{{t{number % 5}}}/last", number))
+            assert await reading == [[b"%d" % it for it in range(tag, 100, 5)] for tag in range(5)]
+
+    asyncio.run(story())

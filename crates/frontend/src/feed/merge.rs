@@ -24,6 +24,7 @@ use super::{
     filter,
     replicas::{Replicas, Routes},
     retired::Copying,
+    tags::TagIndex,
 };
 use crate::{
     Client, Frontend,
@@ -35,14 +36,17 @@ use crate::{
 /// A page is larger only by its first transaction.
 pub const PAGE_BYTES: usize = 3 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(1);
-/// The pause after a round that found nothing.
+/// The pause after a round that found nothing. With prefixes most rounds do, so then it doubles each time.
 const IDLE_PAUSE: Duration = Duration::from_millis(20);
+const MAX_IDLE_PAUSE: Duration = Duration::from_millis(160);
+const MAX_LEVEL_LAG_EPOCHS: u64 = 50;
 /// Recording goes on for at least this long after the last read.
 const READER_ABSENCE: Duration = Duration::from_secs(3600);
 const RENEWAL_PERIOD: Duration = Duration::from_secs(300);
 
 pub struct Merger {
     pub(super) routes: Routes,
+    pub(super) tag_index: TagIndex,
     /// It is locked during the copying.
     pub(super) copying: Arc<tokio::sync::Mutex<Copying>>,
     /// Merging has a thread of its own, so that it delays no request on the API's.
@@ -72,6 +76,7 @@ impl Default for Merger {
     fn default() -> Merger {
         Merger {
             routes: Routes::default(),
+            tag_index: TagIndex::default(),
             copying: Arc::default(),
             crew: Crew::new(1),
             leased_at: Mutex::default(),
@@ -147,6 +152,7 @@ async fn await_page(
     start: Position,
 ) -> Result<Page, Status> {
     let (frontend, called, mut next) = (&replicas.frontend, Instant::now(), start);
+    let mut pause = IDLE_PAUSE;
     loop {
         frontend.log_clock.present_millis(Instant::now()).ok_or_else(out_of_touch)?;
         let (transactions, end) = round(replicas, filter, next).await?;
@@ -154,7 +160,11 @@ async fn await_page(
             return page(frontend, transactions, end);
         }
         next = end;
-        sleep(IDLE_PAUSE).await;
+        sleep(pause).await;
+        // A reader that is catching up must outrun the log.
+        let is_level = end.epoch >= frontend.history.head().back(MAX_LEVEL_LAG_EPOCHS);
+        let is_quiet = is_level && !filter.prefixes.is_empty();
+        pause = if is_quiet { MAX_IDLE_PAUSE.min(2 * pause) } else { IDLE_PAUSE };
     }
 }
 

@@ -17,6 +17,7 @@ mod partition;
 mod refill;
 mod replicas;
 pub mod retired;
+mod tags;
 
 use std::{convert::Infallible, sync::Arc};
 

@@ -21,7 +21,7 @@ use super::{
     cursor::{from_api, to_api},
     filter,
     merge::PAGE_BYTES,
-    retired,
+    retired, tags,
 };
 use crate::{services::backup::Call, shares::page_room::PageRoom};
 
@@ -32,7 +32,8 @@ pub async fn read(
     request.filter.iter().try_for_each(filter::check)?;
     let start = from_api(request.start);
     let max_bytes = PAGE_BYTES.min(request.max_bytes as usize);
-    let found = find(&call, start..from_api(request.end), max_bytes).await?;
+    let tags = request.filter.as_ref().and_then(tags::wanted_by);
+    let found = find(&call, start..from_api(request.end), max_bytes, tags).await?;
     let Standing { admitted, hosts, .. } = found.standing;
     let (items, end) = select(&found, request, max_bytes);
     let page = PartitionFeedPage {
@@ -81,7 +82,8 @@ pub async fn record(
 ) -> Result<(api::TransactionRecord, PageRoom), Status> {
     let start = from_api(Some(at));
     let found =
-        find(&call, start..Position { index: start.index.saturating_add(1), ..start }, 0).await?;
+        find(&call, start..Position { index: start.index.saturating_add(1), ..start }, 0, None)
+            .await?;
     if found.range.is_empty() {
         return Err(Status::unavailable("its change log has not reached that position"));
     }
@@ -136,7 +138,7 @@ impl Found {
     }
 }
 
-/// Reads and opens blocks, for a page of `max_bytes`.
+/// Reads and opens blocks, for a page of `max_bytes`. With `tags`, it may leave out blocks that write under none.
 ///
 /// That takes the token's own thread for some milliseconds. No transaction passes through a replica's API, and the
 /// helper's low priority would leave the feed seconds behind on a busy machine.
@@ -144,6 +146,7 @@ async fn find(
     call: &Call<'_>,
     mut range: Range<Position>,
     max_bytes: usize,
+    tags: Option<Vec<u64>>,
 ) -> Result<Found, Status> {
     let own = call.ask_within(Query::UncutChanges(range.clone()), PageRoom::of(call.client)).await;
     // Asked second, so that it covers the page.
@@ -179,6 +182,11 @@ async fn find(
         for block in blocks {
             if end >= range.end || opened_bytes > max_opened_bytes {
                 break;
+            } else if let (Source::Opened(block), Some(tags)) = (&block, &tags)
+                && !call.frontend.merger.tag_index.has_any(&block.run, tags)
+            {
+                end = block.range.end;
+                continue;
             } else if end == range.start {
                 room.need(block.further_bytes())?;
             } else if !room.want(block.further_bytes()) {
