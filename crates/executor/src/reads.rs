@@ -192,7 +192,7 @@ impl Reads {
         {
             context.send(
                 dispatcher,
-                Up::WantFloor { ticket, is_watched: now.time < self.prompt_until },
+                Up::WantFloor { ticket, is_prompt: now.time < self.prompt_until },
             );
         }
     }

@@ -113,7 +113,7 @@ impl Watches {
         self.streams.flush(context);
         context.wake_by(self.next_heartbeat);
         if let Some(ticket) = reads::ask_if_due(&mut self.floors, now, context) {
-            context.send(source.dispatcher, Up::WantFloor { ticket, is_watched: true });
+            context.send(source.dispatcher, Up::WantFloor { ticket, is_prompt: true });
         }
     }
 

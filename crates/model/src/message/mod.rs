@@ -464,10 +464,10 @@ pub enum Up {
     /// For the moves, the join or the retirement that could go on. It is repeated for as long as it is not empty.
     Wishes(crate::moves::Wishes),
     Load(Box<crate::balance::Load>),
-    /// Asks for a [floor](crate::read), under a random ticket. A replica that is watched wants each epoch at once.
+    /// Asks for a [floor](crate::read), under a random ticket. A replica that is prompt wants each epoch at once.
     WantFloor {
         ticket: u64,
-        is_watched: bool,
+        is_prompt: bool,
     },
     Digests(Digests),
 }

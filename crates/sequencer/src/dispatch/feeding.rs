@@ -6,7 +6,7 @@ use super::{Dispatcher, release::watermarks_interval};
 use crate::{context::Context, epochs::Chain};
 
 impl Dispatcher {
-    /// The replicas of a partition that subscribe here, and whether each is active or watched, and so gets its inputs at once.
+    /// The replicas of a partition that subscribe here, and whether each gets its inputs at once.
     pub fn subscribers(
         &self,
         partition: PartitionId,
@@ -14,28 +14,28 @@ impl Dispatcher {
     ) -> impl Iterator<Item = (NodeId, bool)> {
         self.partitions.get(&partition).into_iter().flat_map(move |fed| {
             fed.subscribers.iter().flatten().map(move |it| {
-                (it.node, fed.hedge.is_active(it.node.zone()) || now < it.watched_until)
+                (it.node, fed.hedge.is_active(it.node.zone()) || now < it.prompt_until)
             })
         })
     }
 
     /// Has a replica that subscribes here told of every epoch, for a little longer than it takes to ask for a floor again.
-    pub fn expect_reads(&mut self, replica: NodeId, is_watched: bool, context: &Context) {
+    pub fn expect_reads(&mut self, replica: NodeId, is_prompt: bool, context: &Context) {
         if let NodeId::Replica(partition, zone) = replica
             && let Some(fed) = self.partitions.get_mut(&partition)
             && let Some(subscriber) = &mut fed.subscribers[zone.index()]
         {
             subscriber.has_readers_until =
                 context.now + 2 * context.tuning.reads.max_floor_interval;
-            if is_watched {
-                (subscriber.watched_until, self.watched_until) =
+            if is_prompt {
+                (subscriber.prompt_until, self.prompt_until) =
                     (subscriber.has_readers_until, subscriber.has_readers_until);
             }
         }
     }
 
-    pub fn is_watched(&self, now: Time) -> bool {
-        now < self.watched_until
+    pub fn is_prompt(&self, now: Time) -> bool {
+        now < self.prompt_until
     }
 
     /// Whether a replica needs slices that are gone. It can be told so only once all epochs are assembled.

@@ -10,7 +10,7 @@
 //!
 //! A follower becomes active as soon as it misses its leader, so that its replicas catch up during the election.
 //! One with callers of its own takes each epoch as it comes, and still feeds its replicas in batches, but for those that
-//! have [watches](lockstep_model::watch).
+//! have [watches](lockstep_model::watch), or readers who have seen newer epochs.
 //!
 //! The timetable is each sequencer's own, and no load or failure elsewhere changes it.
 

@@ -523,7 +523,7 @@ impl Sequencer {
         } else if self.gateway.pending() + self.reads.pending() > 0
             || !self.stand_ins.is_empty()
             || self.dispatcher.has_stranded()
-            || self.dispatcher.is_watched(*now)
+            || self.dispatcher.is_prompt(*now)
         {
             Role::Prompt
         } else {

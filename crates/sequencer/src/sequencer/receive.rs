@@ -53,8 +53,8 @@ impl Sequencer {
                     context.hold(to, Order::Load((partition, zone), load), urgency);
                 }
             }
-            (Message::Up(Up::WantFloor { ticket, is_watched }), _) => {
-                self.dispatcher.expect_reads(from, is_watched, context);
+            (Message::Up(Up::WantFloor { ticket, is_prompt }), _) => {
+                self.dispatcher.expect_reads(from, is_prompt, context);
                 self.reads.want_floor(from, ticket, &mut self.gateway, now)
             }
             (Message::Up(Up::Digests(report)), NodeId::Replica(partition, zone)) => {

@@ -126,6 +126,19 @@ fn every_replica_serves_at_once_with_nothing_in_the_log_and_nothing_is_asked_whi
 }
 
 #[test]
+fn a_client_that_writes_can_soon_read_its_writes_in_any_zone() {
+    let mut market = Market::open();
+    for round in 0..20 {
+        let min_epoch = market.sell(0, &round.to_string());
+        for replica in replicas_of(SHOP) {
+            let offer = market.first_offer(replica, Bound { max_age_ms: 1000, min_epoch });
+            assert!(round < 10 || offer == Ok(round.to_string()), "{replica}, {round}: {offer:?}");
+        }
+        market.world.run_for(100 * MS);
+    }
+}
+
+#[test]
 fn beside_a_paused_partition_only_the_rows_of_its_stuck_sales_grow_old() {
     let mut market = Market::open();
     replicas_of(SHOP).into_iter().for_each(|it| _ = market.first_offer(it, within(1000)));
