@@ -46,6 +46,7 @@ test("in the demo a drop shows as a hot key, and nodes are paused, killed and br
   await page.waitForTimeout(3500);
   replicas.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
   await shows("#hot-keys", "{drop:sword");
+  await shows("#procedures", ".claim");
   await shows("#committed", /[1-9]/);
   await page.click("#look-up button");
   await shows("#found", /^committed/);
@@ -152,6 +153,7 @@ function fleetLike(overview) {
     ...{ lanes, partitions, nodes: 630, nodes_serving: 628, health: "degraded", headline: "no answer from rep-173-1" },
     traffic: { committed: 459_200, aborted: 800, refused: 0, unknown: 0, p50_ms: 12, p99_ms: 21 },
     hashes: { agreeing: 200, differing: [], repaired: [] },
+    procedures: [{ name: "exchange.place", committed: 900, aborted: 0, refused: 0, stale_runs: 2200 }],
     hot_keys: [{ key: "<img src=x>", partition: 42, writes_per_second: 60_000 }],
     contended_sets: [
       { busiest_tag: "<img src=y>", tags: 20, host: 42, host_busy_percent: 88, writes_per_second: 60_000, bridges_per_second: 5, trivial: false },
@@ -167,6 +169,7 @@ test("200 partitions fit on a laptop's screen, and a key's name is never taken f
   await page.goto(`http://${cluster.node}/`);
   await shows("#partitions-margin", "partition 88, 173: survives 1 more failure");
   await shows("#hot-keys", "<img src=x>");
+  await shows("#procedures", /2.200 stale runs/);
   await shows("#contended-sets", "{<img src=y>}");
   await shows("#contended-sets", "host partition 42, 88% busy");
   await page.click("[data-name=rep-88-2]");

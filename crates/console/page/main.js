@@ -45,6 +45,15 @@ function drawHotKeys(keys) {
   drawList("hot-keys", keys.map(item), "No key stands out.");
 }
 
+function drawProcedures(procedures) {
+  const item = ({ name, committed, aborted, refused, stale_runs }) => {
+    const troubles = Object.entries({ aborted, refused, "stale runs": stale_runs }).filter(([, rate]) => rate);
+    const detail = element("small", "", troubles.map(([what, rate]) => `${whole(rate)} ${what}`).join(" · "));
+    return element("li", "", element("div", "row", element("code", "", name), detail, element("strong", "", whole(committed))));
+  };
+  drawList("procedures", procedures.map(item), "Nothing is being called.");
+}
+
 function drawContendedSets(sets) {
   const item = ({ busiest_tag, tags, host, host_busy_percent, writes_per_second, bridges_per_second }) => {
     const bar = element("div", "bar");
@@ -98,6 +107,7 @@ function draw(overview) {
   drawTraffic(overview);
   drawMap(overview);
   drawHotKeys(overview.hot_keys);
+  drawProcedures(overview.procedures);
   drawContendedSets(overview.contended_sets);
   drawHashes(overview.hashes, overview.partitions.length);
   drawBackup(overview.backup);

@@ -20,7 +20,7 @@ use crate::{
     limit::limit,
     moves::{Move, moves},
     registrars::{Registrars, is_stopped},
-    traffic::{self, HotKey, Traffic, rate},
+    traffic::{self, HotKey, Procedure, Traffic, rate},
 };
 
 const MAX_NOTES: usize = 40;
@@ -43,6 +43,7 @@ pub struct Overview {
     pub traffic: Traffic,
     pub limit: String,
     pub hot_keys: Vec<HotKey>,
+    pub procedures: Vec<Procedure>,
     pub contended_sets: Vec<ContendedSet>,
     /// Requests held back by admission. The notes say why.
     pub throttled: u64,
@@ -136,6 +137,7 @@ impl Overview {
             traffic: Traffic::of(statuses.iter().flat_map(|status| &status.load)),
             limit: limit(reports, &hot_keys),
             hot_keys,
+            procedures: traffic::procedures(&statuses),
             contended_sets: contended_sets(reports, &partition_groups),
             throttled: statuses.iter().map(|status| counter(status, "throttled_requests")).sum(),
             slow: reports

@@ -7,6 +7,7 @@ use lockstep_model::Placement;
 use serde::Serialize;
 
 const MAX_HOT_KEYS: usize = 6;
+const MAX_PROCEDURES: usize = 6;
 
 /// Answers a second, and their waits inside the sequencers. Hedged copies count too.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -25,6 +26,16 @@ pub struct HotKey {
     pub key: String,
     pub partition: u16,
     pub writes_per_second: u64,
+}
+
+/// Calls a second.
+#[derive(Debug, Default, Serialize)]
+pub struct Procedure {
+    pub name: String,
+    pub committed: u64,
+    pub aborted: u64,
+    pub refused: u64,
+    pub stale_runs: u64,
 }
 
 impl Traffic {
@@ -59,6 +70,23 @@ fn quantile_ms(waits: &BTreeMap<(u32, u32), u64>, share: f64) -> Option<f64> {
         rank -= count as f64;
         (within <= 1.0).then(|| above + within * (f64::from(up_to) - above))
     })
+}
+
+/// The busiest first.
+pub fn procedures(statuses: &[&NodeStatus]) -> Vec<Procedure> {
+    let mut by_name = BTreeMap::<_, Procedure>::new();
+    for load in statuses.iter().flat_map(|it| &it.load).flat_map(|it| &it.procedures) {
+        let sum = by_name.entry(&load.name).or_default();
+        sum.name.clone_from(&load.name);
+        sum.committed += u64::from(load.committed);
+        sum.aborted += u64::from(load.aborted);
+        sum.refused += u64::from(load.refused);
+        sum.stale_runs += u64::from(load.stale_runs);
+    }
+    let mut all = Vec::from_iter(by_name.into_values());
+    all.sort_by_key(|it| Reverse(it.committed + it.aborted + it.refused + it.stale_runs));
+    all.truncate(MAX_PROCEDURES);
+    all
 }
 
 pub fn hot_keys(placement: &Placement, statuses: &[&NodeStatus]) -> Vec<HotKey> {

@@ -228,10 +228,14 @@ impl Timers {
         use Refusal::{DiskFull, HotKey, OverShare, PartitionUnavailable, Stale};
         let (key, interval) = (attempt.firing.name(), context.settings.report_interval);
         let (fires, began) = (attempt.kind != Kind::Postpone, context.now);
+        let Timer { module, procedure, .. } = &attempt.firing.entry.timer;
         let (reason, max_backoff_ms) = match answer {
             Answer::Decided(_, Ok(output)) => {
                 let has_run = matches!(output, Output::Value(it) if *it == *timer::RAN);
-                context.counters.add(Event::TimerRan, has_run.into());
+                if has_run {
+                    context.counters.count(Event::TimerRan);
+                    context.procedures.count([module, procedure], |it| &mut it.timers_run);
+                }
                 if attempt.firing.is_in_parcel() {
                     self.resting.push_back((context.now + REST_INTERVALS * interval, key));
                 } else {
@@ -269,7 +273,7 @@ impl Timers {
         };
         context.counters.count(Event::TimerFailed);
         tracing::debug!(timer = %key, reason, "a timer is postponed");
-        let Timer { module, procedure, .. } = &attempt.firing.entry.timer;
+        context.procedures.count([module, procedure], |it| &mut it.timers_failed);
         let note =
             format!("a timer of `{module}.{procedure}` has failed: run lockstep timers --failing");
         self.last_failure = Some((context.now + NOTED_INTERVALS * interval, note));

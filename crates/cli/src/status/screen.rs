@@ -47,6 +47,7 @@ pub fn screen(overview: &Overview) -> Vec<String> {
         format!("hashes\t{}", hashes(overview)),
     ];
     let usual_lines = lines.len();
+    lines.extend((!overview.procedures.is_empty()).then(|| format!("calls\t{}", calls(overview))));
     lines.extend(overview.backup.as_ref().map(backup));
     lines.extend(overview.receipt_room.as_ref().map(receipts));
     if !overview.moves.is_empty() {
@@ -104,6 +105,15 @@ fn traffic(Overview { traffic, throttled, .. }: &Overview) -> String {
         line += &format!("; p50 {p50:.1} ms, p99 {p99:.1} ms");
     }
     line
+}
+
+fn calls(overview: &Overview) -> String {
+    few(overview.procedures.iter().map(|it| {
+        let troubles = [(it.aborted, "aborted"), (it.refused, "refused"), (it.stale_runs, "stale")];
+        let troubles = troubles.iter().filter(|(rate, _)| *rate > 0);
+        let troubles = String::from_iter(troubles.map(|(rate, what)| format!(", {rate} {what}")));
+        format!("{:.40} ({}/s{troubles})", it.name, it.committed)
+    }))
 }
 
 fn hot_keys(overview: &Overview) -> String {

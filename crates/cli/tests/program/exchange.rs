@@ -85,6 +85,11 @@ fn a_payment_that_aborts_is_kept_through_a_move_a_restore_and_an_import_and_arri
         0,
         &format!("call exchange.place ann ore buy 100 4 {DECLARED} {SENDS} --id placed"),
     );
+    eventually(|| {
+        String::from_utf8(site.command("status").output().unwrap().stdout)
+            .unwrap()
+            .contains("exchange.pay (0/s, ")
+    });
     eventually(|| timers(&site, " --failing").len() == 2);
     assert_eq!(site.expect(0, "get {bob}/coins").out, "1\n");
     site.expect(0, "resize --dir shop --partitions 1 --yes");

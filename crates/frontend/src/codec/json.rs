@@ -418,7 +418,13 @@ fn load(load: &api::Load) -> Value {
         "log_sync_ms": load.log_sync_ms,
         "per_second": load.per_second,
         "waits": load.waits.iter().map(wait_range).collect::<Value>(),
+        "procedures": load.procedures.iter().map(procedure_load).collect::<Value>(),
     })
+}
+
+fn procedure_load(load: &api::ProcedureLoad) -> Value {
+    let api::ProcedureLoad { name, committed, aborted, refused, stale_runs } = load;
+    json!({"name": name, "committed": committed, "aborted": aborted, "refused": refused, "stale_runs": stale_runs})
 }
 
 fn wait_range(range: &api::WaitRange) -> Value {

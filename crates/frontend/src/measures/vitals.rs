@@ -13,9 +13,15 @@ use std::{
 
 use lockstep_api as api;
 use lockstep_model::{Counters, Time, stages::StageTimes};
-use lockstep_sequencer::Answer;
+use lockstep_sequencer::{Answer, Sequencer};
 
-use crate::{Report, measures::stage_totals::StageTotals};
+use crate::{
+    Report,
+    measures::{
+        procedure_rates::ProcedureRates, procedure_totals::ProcedureTotals,
+        stage_totals::StageTotals,
+    },
+};
 use lockstep_platform::{reactor::Reactor, threads, usage};
 
 const WINDOW: Duration = Duration::from_secs(1);
@@ -64,6 +70,7 @@ pub struct Vitals {
     totals: Totals,
     start: Start,
     load: api::Load,
+    procedures: ProcedureRates,
     history: PastLoads,
     /// Where `/proc` has the node's own thread, though another may run its turns.
     thread: PathBuf,
@@ -99,6 +106,7 @@ impl Vitals {
             totals,
             start,
             load,
+            procedures: ProcedureRates::default(),
             history: PastLoads::default(),
             thread,
             starved,
@@ -159,6 +167,7 @@ impl Vitals {
                 .map(|((name, new), (_, old))| (name.into(), (new - old) as f64 / seconds))
                 .collect(),
             waits: ranges.filter(|range| range.count > 0).collect(),
+            procedures: Vec::new(),
         };
         self.history.add(&self.load);
         self.start = Start { time: now, totals: new.clone(), counters, cpu_seconds };
@@ -166,6 +175,22 @@ impl Vitals {
         self.starved_percent =
             (self.starved.saturating_sub(before).as_secs_f64() * 100.0 / seconds) as u64;
         _ = self.disk.again.try_send(());
+    }
+
+    /// [`Vitals::tick`] for a sequencer, whose driver has `answered` so.
+    pub fn tick_with(
+        &mut self,
+        now: Time,
+        reactor: &Reactor,
+        core: &Sequencer,
+        answered: &ProcedureTotals,
+    ) {
+        let began = self.start.time;
+        self.tick(now, reactor, || core.status(now).counters);
+        if self.start.time != began {
+            self.load.procedures =
+                self.procedures.close_window(answered, core, (now - began).as_secs_f64());
+        }
     }
 
     pub fn add_to(&self, mut report: Report, reactor: &Reactor) -> Report {

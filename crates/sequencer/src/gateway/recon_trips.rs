@@ -3,6 +3,8 @@
 use lockstep_model::{
     Event, PartitionId, Slot, Wanted,
     message::{Payer, ReconQuery},
+    timer,
+    txn::Op,
 };
 
 use super::{
@@ -127,6 +129,10 @@ impl Gateway {
     pub(super) fn run_again(&mut self, slot: usize, wanted: Option<Wanted>, context: &mut Context) {
         context.counters.add(Event::StaleRun, usize::from(wanted.is_some()));
         let (request, is_complete) = (&mut self.requests[slot], wanted.is_none());
+        if !is_complete && let Op::Call { module, procedure, .. } = request.submission.txn().op {
+            let procedure = timer::handled_procedure(&procedure).unwrap_or(&procedure);
+            context.procedures.count([&module, procedure], |it| &mut it.stale_runs);
+        }
         request.forget_copy(context.now);
         let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
         let was_in_cohort = recon.cohort.take().is_some();

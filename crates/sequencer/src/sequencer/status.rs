@@ -12,6 +12,12 @@ const CLOCKS_DISAGREE: &str = "the clocks disagree, so calls that read now() are
      sequencers' clocks right, and start those that are down. If this lasts, run `lockstep set-time`";
 
 impl Sequencer {
+    pub fn procedure_counts(
+        &self,
+    ) -> impl Iterator<Item = (&lockstep_model::Blob, &crate::ProcedureCounts)> {
+        self.context.procedures.0.iter()
+    }
+
     pub fn status(&self, now: Time) -> Status {
         let epoch_group = self.epoch_member.as_ref().map(|epoch_member| &epoch_member.group);
         let stall = self.disk_stall(now);

@@ -442,7 +442,7 @@ class StageGroup(_message.Message):
     def __init__(self, up_to_us: _Optional[int] = ..., count: _Optional[int] = ..., stage_us: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Load(_message.Message):
-    __slots__ = ("busy_share", "cpu_cores", "log_sync_ms", "per_second", "waits")
+    __slots__ = ("busy_share", "cpu_cores", "log_sync_ms", "per_second", "waits", "procedures")
     class PerSecondEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -455,12 +455,28 @@ class Load(_message.Message):
     LOG_SYNC_MS_FIELD_NUMBER: _ClassVar[int]
     PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     WAITS_FIELD_NUMBER: _ClassVar[int]
+    PROCEDURES_FIELD_NUMBER: _ClassVar[int]
     busy_share: float
     cpu_cores: float
     log_sync_ms: float
     per_second: _containers.ScalarMap[str, float]
     waits: _containers.RepeatedCompositeFieldContainer[WaitRange]
-    def __init__(self, busy_share: _Optional[float] = ..., cpu_cores: _Optional[float] = ..., log_sync_ms: _Optional[float] = ..., per_second: _Optional[_Mapping[str, float]] = ..., waits: _Optional[_Iterable[_Union[WaitRange, _Mapping]]] = ...) -> None: ...
+    procedures: _containers.RepeatedCompositeFieldContainer[ProcedureLoad]
+    def __init__(self, busy_share: _Optional[float] = ..., cpu_cores: _Optional[float] = ..., log_sync_ms: _Optional[float] = ..., per_second: _Optional[_Mapping[str, float]] = ..., waits: _Optional[_Iterable[_Union[WaitRange, _Mapping]]] = ..., procedures: _Optional[_Iterable[_Union[ProcedureLoad, _Mapping]]] = ...) -> None: ...
+
+class ProcedureLoad(_message.Message):
+    __slots__ = ("name", "committed", "aborted", "refused", "stale_runs")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    ABORTED_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_FIELD_NUMBER: _ClassVar[int]
+    STALE_RUNS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    committed: int
+    aborted: int
+    refused: int
+    stale_runs: int
+    def __init__(self, name: _Optional[str] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., refused: _Optional[int] = ..., stale_runs: _Optional[int] = ...) -> None: ...
 
 class PastLoad(_message.Message):
     __slots__ = ("age_ms", "load")
