@@ -31,8 +31,8 @@ use crate::{
 
 /// The taps that give their changes in one turn, and the watches of closed streams that are dropped.
 const MAX_PER_TURN: usize = 1024;
-/// A copy that must wait is tried again after an eighth of its wait so far, within these bounds.
-const MIN_RETRY: Duration = Duration::from_millis(1);
+/// A copy that must wait is tried again after half of the time since its first try, within these bounds.
+const MIN_RETRY: Duration = Duration::from_millis(2);
 const MAX_RETRY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -142,7 +142,8 @@ impl Watches {
                     self.streams.make_live(stream, wanted.id, Update::Copy(epoch, &self.view.rows));
                 }
                 Ok(None) => {
-                    let wait = ((now.time - wanted.arrived.time) / 8).clamp(MIN_RETRY, MAX_RETRY);
+                    let waited = now.time - *wanted.first_tried.get_or_insert(now.time);
+                    let wait = (waited / 2).clamp(MIN_RETRY, MAX_RETRY);
                     self.streams.put_off(stream, wanted, now.time + wait);
                 }
                 Err(end) => self.streams.end(stream, wanted.id, &end, scheduler),

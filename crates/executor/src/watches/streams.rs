@@ -76,6 +76,7 @@ pub struct Wanted {
     pub id: u64,
     pub tap: TapId,
     pub arrived: Moment,
+    pub first_tried: Option<Time>,
     /// How often it has found cold rows, and whether it did the last time.
     pub loads: u8,
     pub is_cold: bool,
@@ -252,7 +253,7 @@ impl Streams {
 
     fn want_copy(&mut self, (tap, stream, id): (TapId, StreamId, u64), arrived: Moment) {
         self.live.remove(&(tap, stream, id));
-        let wanted = Wanted { id, tap, arrived, loads: 0, is_cold: false };
+        let wanted = Wanted { id, tap, arrived, first_tried: None, loads: 0, is_cold: false };
         self.join_line(stream, wanted, Due::First(arrived.time));
     }
 
