@@ -12,6 +12,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [time and rolls](time-and-rolls.md) | one rule for a majority of wall clocks, and seeds from request ids |
 | [ranges](ranges.md) | pages of a prefix; what a shared loan must hold; deleted rows at the front |
 | [reads outside the log](reads.md) | barriers and floors in place of clocks; a read's own rows in place of finished epochs |
+| [watches](watches.md) | a prefix's own writes in place of the change log; a fresh copy as the one remedy; prompt replicas |
 | [timers](timers.md) | rows in 16 queues, keys that do not depend on the time, and reads without locks |
 | [the kits, and what operators see](kits-and-operators.md) | a compiler transform; a Rust kit without `std`; metrics by procedure; the console's history |
 | [the trial of 0.2](trial-of-0.2.md) | a new operator's trial, from the documents alone |

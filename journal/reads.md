@@ -24,8 +24,6 @@ A page ends at its last row, so a stuck listing beyond that does not count. Lock
 
 Several partitions are asked for one epoch. If one can give only an earlier one, the others are asked again for that.
 
-Watches can start from `executor/schedule/past`: `Scheduler::read` gives rows at an epoch, and `Past::note` sees each finished write with its epoch.
-
 ## Numbers
 
 One partition and its client on two cores of a busy machine, with 1,024 reads in flight. Each figure is the CPU of all nodes, from one or two runs of 2 s.
@@ -44,4 +42,4 @@ threads and costs about 75 µs, which is more than a logged read adds to an epoc
 
 - **That every replica hears of every epoch.** An idle partition heard only at each heartbeat, so strict reads there took 100 ms. A replica that has readers is now told at once.
 - **That clients would stay in their zones.** A client never goes back in time, so one answer from a current replica keeps it from those that trail.
-  Answering all such reads from 120 ms ago would mend that for clients that only read, but a hot key's read would then walk 120 ms of the undo log.
+  Answering all such reads from 120 ms ago would mend that for clients that only read, but a hot key's read would then walk 120 ms of the undo log. Such a replica [is now fed at once](watches.md#prompt-reads).
