@@ -64,4 +64,4 @@ What is left is the calls: about ten rounds a second for each reader, to every p
 ## Wrong guesses
 
 - **That a cold copy's rows stay until it is tried again.** In seed 315000025 a cache of 321 bytes lost them every time, and the watch never began. A copy that is cold twice now pins its tag.
-- **That a copy's wait can count from its arrival.** Copies stand in line, so each batch of 256 cold ones then rested for an eighth of that, and 50,000 took 12 s to open.
+- **That a copy's wait can count from its arrival.** Copies stand in line, so each batch of 256 cold ones then rested for an eighth of that, and 50,000 took 12 s to open. They now take 0.6 s.
