@@ -454,9 +454,10 @@ impl Running {
         // A mute replica drops its results. Its siblings send the same ones, if they are right.
         // One that replays beside a serving sibling would only repeat what that has long since sent.
         let is_spare = context.sibling_reports.has_one_serving(now, &context.tuning.executor);
-        if self.audit.is_mute(now)
-            || (is_spare && self.subscription.is_behind(self.admitted(), now))
-        {
+        // A dispatcher that has just started may feed old slices before it can say how old they are.
+        let may_be_behind = self.subscription.replayed_through().is_none()
+            || self.subscription.is_behind(self.admitted(), now);
+        if self.audit.is_mute(now) || (is_spare && may_be_behind) {
             return;
         }
         let complete =
