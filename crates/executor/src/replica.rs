@@ -684,9 +684,8 @@ fn is_question(from: NodeId, message: &Message) -> bool {
         Message::Sibling(it) => {
             matches!(it, Sibling::WantSlices { .. } | Sibling::WantPieces { .. })
         }
-        Message::Relay { body, .. } => {
-            matches!(from, NodeId::Replica(..)) || matches!(**body, Relayed::Reads { .. })
-        }
+        Message::Errands(_) => matches!(from, NodeId::Replica(..)),
+        Message::Relay { body, .. } => matches!(**body, Relayed::Reads { .. }),
         _ => false,
     }
 }
