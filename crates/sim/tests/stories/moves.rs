@@ -446,6 +446,10 @@ fn a_target_replica_that_has_copied_a_rotten_row_fetches_its_siblings_state() {
         // It misses the active replica's page, and asks the one in its own zone.
         world.cut(NodeId::Sequencer(LaneId(1), zone), misled, 300 * MS);
     }
+    // A sibling would supply the right page before that.
+    for zone in [Zone(0), Zone(1)] {
+        world.cut(misled, NodeId::Replica(PartitionId(1), zone), 1500 * MS);
+    }
     world.move_slots(GATEWAY, [Slot::of_key(key.as_bytes())].into_iter().collect(), PartitionId(1));
     world.demand("it has found its copy wrong", |world| {
         world.replica_status(misled).unwrap().notes.iter().any(|it| it.contains("source's hash"))
