@@ -4,7 +4,7 @@
 
 [On thirty machines](where-the-time-goes.md#with-a-tick-that-follows-the-load), 27 of the 41 busy cores did not grow with the load, and the p99 was 56 to 80 ms. The aims were half of `fcd08019`'s CPU, and the floor's p99.
 
-**The changes here save about 7% of the CPU, by adding up their parts, and show no gain in the waits. Both aims are missed.**
+**The two changes that were timed save 4 to 5% of the CPU there, and show no gain in the waits. Both aims are missed.** Fewer pings and reports may save 2% more.
 
 ## One tick
 
@@ -81,6 +81,14 @@ The worst leader lost 1.9 cores on average, and the *best* machine of the worst 
 | few threads | A hedge or a takeover that meets a round under way waits for it, for about 10 ms at most. Readers, watchers and a sibling that catches up end the patience |
 | longer batches | In three seeds of the rig, a lost leader's second had a p99 of 30 to 31 ms against 29 to 31, and a lost zone's 126 to 151 against 132 to 181 |
 | sparse pings | A machine that stalls as long as before, but more often, is found slow up to five times later |
+
+## What the simulator found
+
+The new draws failed three stories.
+
+- **A restarted machine sent all its old row sets again,** in one seed of ten. Its sequencer fed the replicas before it had heard the epoch leader, so they could not tell that they were behind. A replica now stays silent beside a serving sibling until it can.
+- The story of a rotten page relied on a replica asking the lender before its siblings. It now cuts the replica off from those.
+- **`a_drop_passes_a_buyer_who_has_just_traded_with_a_paused_partition` passes by luck.** The drop stops in 6 of 9 seeds without these changes, and in 3 with them. Probably the claim is previewed before the trade, 20 ms earlier, has taken its lock. That is not mended.
 
 ## Not built
 
