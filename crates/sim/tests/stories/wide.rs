@@ -189,8 +189,10 @@ fn a_machine_that_restarts_catches_up_without_sending_its_old_row_sets_again() {
     assert!(market.p99_us(SECOND) < normal_us * 3 / 2);
     assert!(replicas(zone).all(|it| market.world.replica_status(it).unwrap().serving));
     let traffic = market.world.take_traffic();
-    let [own, siblings] = [zone, zone.plus(1)]
-        .map(|it| replicas(it).map(|it| traffic[&it].row_set_bytes).sum::<u64>());
+    let [own, next, last] = [0, 1, 2]
+        .map(|it| replicas(zone.plus(it)).map(|it| traffic[&it].row_set_bytes).sum::<u64>());
+    // Either sibling may have become the active one.
+    let siblings = next.max(last);
     assert!(own < siblings * 3 / 2, "{own} bytes of row sets, against {siblings}");
 }
 
