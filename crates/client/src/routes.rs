@@ -9,15 +9,23 @@
 //! A sequencer that owes answers and has sent nothing at all for a while is *quiet*, and is used
 //! only as a last resort until it speaks again. One that has been answering steadily turns quiet sooner,
 //! once others have gone on answering for twice its longest recent silence.
+//!
+//! While the whole order stands still, as in an election, all are silent. Copies of all that they owe would double the
+//! backlog. So those that owe much get a *roll call*: they are asked for their status. The silence of one that replies
+//! counts only from the end of the stall. One that does not is quiet at once, and its requests need not wait for that end.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use lockstep_model::LaneId;
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::{Notify, mpsc},
+    time::Instant,
+};
 
 use crate::{
     Request,
     link::Frame,
+    pace::STATUS_INTERVAL,
     relief::{Load, Relief},
 };
 
@@ -34,6 +42,8 @@ const DETOUR_REQUESTS: usize = 256;
 const MIN_SILENCE: Duration = Duration::from_millis(10);
 /// A silence is forgotten gradually, over about this many messages.
 const SILENCE_MEMORY: u32 = 1024;
+/// With fewer answers owed, their copies cost less than a roll call.
+const MIN_OWED_FOR_ROLL_CALL: usize = 8;
 
 pub(crate) struct Route {
     pub name: String,
@@ -56,6 +66,16 @@ pub(crate) struct Route {
     silent_since: Instant,
     longest_silence: Duration,
     pub heard_at: Option<Instant>,
+    roll_call: Option<RollCall>,
+    /// Has its link ask for the status now.
+    pub wants_status: Arc<Notify>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum RollCall {
+    AskedAt(Instant),
+    RepliedAt(Instant),
+    Missed,
 }
 
 impl Route {
@@ -77,6 +97,8 @@ impl Route {
             silent_since: Instant::now(),
             longest_silence: 2 * MIN_SILENCE,
             heard_at: None,
+            roll_call: None,
+            wants_status: Arc::default(),
         }
     }
 
@@ -141,6 +163,36 @@ impl Route {
         self.longest_silence = (now - self.silent_since).min(limit * 3 / 4).max(faded);
         self.owed = self.owed.saturating_sub(answers);
         (self.silent_since, self.heard_at, self.quiet) = (now, Some(now), false);
+    }
+
+    pub fn heard_status(&mut self, now: Instant) {
+        self.roll_call = self.roll_call.and(Some(RollCall::RepliedAt(now)));
+    }
+
+    pub fn has_missed_roll_call(&self) -> bool {
+        self.roll_call == Some(RollCall::Missed)
+    }
+
+    /// Call it at each tick. Returns true at the moment that the route misses its roll call.
+    pub fn follow_stall(&mut self, is_stalled: bool, limit: Duration, now: Instant) -> bool {
+        match self.roll_call {
+            _ if !is_stalled => self.roll_call = None,
+            None if self.owed >= MIN_OWED_FOR_ROLL_CALL => {
+                self.roll_call = Some(RollCall::AskedAt(now));
+                self.wants_status.notify_one();
+            }
+            Some(RollCall::RepliedAt(at)) if now - at < 2 * STATUS_INTERVAL => {
+                (self.silent_since, self.quiet) = (now, false)
+            }
+            Some(RollCall::AskedAt(at) | RollCall::RepliedAt(at))
+                if now - at >= (limit / 4).max(MIN_SILENCE) =>
+            {
+                (self.roll_call, self.quiet) = (Some(RollCall::Missed), true);
+                return true;
+            }
+            _ => {}
+        }
+        false
     }
 
     /// Returns true at the moment that the route turns quiet.

@@ -49,7 +49,8 @@ impl Diversion {
             context.now < self.slow_until
                 || is_much_slower(waiting, elsewhere, &context.tuning.path)
         };
-        self.refuge.filter(is_slow).map_or(context.lane, |(lane, _)| lane)
+        let is_led = |&(lane, _): &(LaneId, Duration)| Commit::of(lane, context).is_some();
+        self.refuge.filter(is_slow).filter(is_led).map_or(context.lane, |(lane, _)| lane)
     }
 }
 

@@ -12,6 +12,8 @@
 //! A source that owes something and has said nothing at all counts as silent. One that is merely
 //! late does not, because in an overload all are late, and changing sources would only add frames.
 
+use std::time::Duration;
+
 use lockstep_model::{
     LaneId, NodeId, Time, Zone,
     message::Standing,
@@ -128,6 +130,12 @@ impl Routes {
     pub fn standing(&self, node: NodeId, now: Time, tuning: &StatusTuning) -> Option<Standing> {
         let NodeId::Sequencer(lane, zone) = node else { return None };
         self.routes[lane.index()].members[zone.index()].standing(now, tuning)
+    }
+
+    /// How long nothing has come from a sequencer.
+    pub fn silence_of(&self, node: NodeId, now: Time) -> Duration {
+        let NodeId::Sequencer(lane, zone) = node else { return Duration::MAX };
+        now - self.routes[lane.index()].members[zone.index()].heard_at
     }
 
     /// Notes any message from a sequencer.

@@ -570,6 +570,7 @@ impl Sequencer {
         };
         let assembled = self.chain.get(self.assembler.done()).unwrap_or(self.chain.oldest());
         Outlook {
+            epoch_leader: self.chain.leader(),
             assembled_terms: assembled.cuts.iter().map(|cut| cut.entry.term).collect(),
             leaders: self.context.topology.all_lanes().map(leader).collect(),
             log_time: self.chain.is_in_touch(self.context.now).then_some(head.time),

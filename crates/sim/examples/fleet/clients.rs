@@ -23,6 +23,7 @@ const FIRST_REQUEST_AT: f64 = 1.5e6;
 const MAX_COPIES: usize = 3;
 const REQUESTS_PER_HEDGE: f64 = 20.0;
 const MAX_SAVED_HEDGES: f64 = 100.0;
+const RESUMPTION_US: f64 = 5e3;
 const BACK_OFF_US: f64 = 5e3;
 
 pub struct Clients {
@@ -45,6 +46,8 @@ pub struct Clients {
     /// Earlier requests have been looked at for a hedge.
     hedged_up_to: u64,
     hedge_credit: f64,
+    /// While the whole order stands still.
+    stall: Range<f64>,
     usual_wait_us: f64,
     outbox: BTreeMap<usize, Vec<(SubmissionId, Submission)>>,
     pub ended: Vec<Ended>,
@@ -75,6 +78,7 @@ struct Request {
 struct Route {
     owed: usize,
     silent_since: f64,
+    heard_at: f64,
     longest_silence: f64,
     is_quiet: bool,
 }
@@ -98,6 +102,7 @@ impl Clients {
             does_retry: !options.no_retries,
             hedged_up_to: 0,
             hedge_credit: 0.0,
+            stall: 0.0..0.0,
             usual_wait_us: 0.0,
             outbox: BTreeMap::new(),
             ended: Vec::new(),
@@ -116,8 +121,9 @@ impl Clients {
         &mut self,
         now: f64,
         log_time: LogTime,
+        is_away: &[bool],
     ) -> BTreeMap<usize, Vec<(SubmissionId, Submission)>> {
-        self.hedge_around_quiet_routes(now);
+        self.hedge_around_quiet_routes(is_away, now);
         self.hedge_slow_requests(now);
         while let Some((_, number)) = self.retries.pop_front_if(|(at, _)| *at <= now) {
             self.send_elsewhere(number, "retried", now);
@@ -129,7 +135,7 @@ impl Clients {
             let (due_at, number, leader) = (self.next_at, self.next_number, self.leaders[lane]);
             let request = Request { txn, due_at, class, lane, copies: vec![], last_route: leader };
             self.pending.insert(number, request);
-            let route = if self.routes[leader].is_quiet { self.other(leader, &[]) } else { leader };
+            let route = if self.routes[leader].is_quiet { self.first_beside(lane) } else { leader };
             self.send(number, route, now);
             self.hedge_credit =
                 (self.hedge_credit + 1.0 / REQUESTS_PER_HEDGE).min(MAX_SAVED_HEDGES);
@@ -145,7 +151,7 @@ impl Clients {
         let silence = (now - route.silent_since).min(limit * 0.75);
         route.longest_silence = silence.max(route.longest_silence * (1.0 - 1.0 / 1024.0));
         route.owed = route.owed.saturating_sub(answers.len());
-        (route.silent_since, route.is_quiet) = (now, false);
+        (route.silent_since, route.heard_at, route.is_quiet) = (now, now, false);
         for (SubmissionId(number), answer) in answers {
             let Some(request) = self.pending.get_mut(&number) else { continue };
             request.copies.retain(|&it| it != from);
@@ -231,11 +237,26 @@ impl Clients {
     fn send_elsewhere(&mut self, number: u64, event: &'static str, now: f64) {
         if let Some(request) = self.pending.get(&number).filter(|it| it.copies.len() < MAX_COPIES) {
             let route = self.other(request.last_route, &request.copies);
-            if !request.copies.contains(&route) {
+            if !request.copies.contains(&route)
+                && (request.copies.is_empty() || !self.routes[route].is_quiet)
+            {
                 self.send(number, route, now);
                 self.count(event, now);
             }
         }
+    }
+
+    /// The route for a first copy while the lane's leader is quiet.
+    fn first_beside(&self, lane: usize) -> usize {
+        let rank = |&it: &usize| {
+            let Route { owed, is_quiet, .. } = self.routes[it];
+            (
+                is_quiet,
+                self.leaders[it / 3] != it,
+                if it / 3 == lane { owed } else { 2 * owed + 256 },
+            )
+        };
+        (0..self.routes.len()).min_by_key(rank).expect("there is a lane")
     }
 
     /// The route that shares the least with the one that failed.
@@ -252,19 +273,28 @@ impl Clients {
         (2.0 * self.usual_wait_us).clamp(20e3, 1e6)
     }
 
-    fn hedge_around_quiet_routes(&mut self, now: f64) {
+    fn hedge_around_quiet_routes(&mut self, is_away: &[bool], now: f64) {
         let limit = self.quiet_after();
-        let answering = self.routes.iter().filter(|it| it.owed > 0 && !it.is_quiet);
-        let heard_at = answering.map(|it| it.silent_since).fold(0.0, f64::max);
-        // While the whole order stands still, a copy would only wait too.
+        let heard_at = self.routes.iter().map(|it| it.heard_at).fold(0.0, f64::max);
         if now - heard_at >= limit / 2.0 && self.routes.len() > 3 {
+            let start = if self.stall.contains(&now) { self.stall.start } else { now };
+            self.stall = start..now + RESUMPTION_US;
+        }
+        // In a stall, the sequencers are asked whether they are there.
+        let is_stalled = self.stall.contains(&now);
+        if is_stalled && now - self.stall.start < (limit / 4.0).max(10e3) {
             return;
         }
-        for index in 0..self.routes.len() {
+        for (index, &is_away) in is_away.iter().enumerate() {
             let route = &mut self.routes[index];
+            if is_stalled && !is_away {
+                (route.silent_since, route.is_quiet) = (now, false);
+                continue;
+            }
             let unusual = (2.0 * route.longest_silence).max(10e3);
-            let is_silent =
-                heard_at - route.silent_since >= unusual || now - route.silent_since >= limit;
+            let is_silent = is_stalled
+                || heard_at - route.silent_since >= unusual
+                || now - route.silent_since >= limit;
             if route.owed > 0 && is_silent && !std::mem::replace(&mut route.is_quiet, true) {
                 let is_stranded = |it: &Request| {
                     it.copies.contains(&index)

@@ -286,9 +286,10 @@ impl World {
             Event::AnswersArrive(from, answers) => self.clients.hear(from, answers, self.now),
             Event::ClientTurn => {
                 self.note_leaders();
+                let is_away = Vec::from_iter(self.sequencers().map(|it| self.is_away(it)));
                 let cores = self.nodes.iter().map_while(|node| node.core.sequencer());
                 let log_time = cores.map(|core| core.log_time()).max().expect("there is a lane");
-                for (to, batch) in self.clients.poll(self.now, log_time) {
+                for (to, batch) in self.clients.poll(self.now, log_time, &is_away) {
                     let zone = self.nodes[to].id.zone();
                     let at = self.now + hop(client_zone, zone, &self.options, &mut self.rng);
                     self.at(at, Event::Arrive(to, Input::Submit(batch)));
