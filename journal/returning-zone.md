@@ -2,59 +2,81 @@
 
 ## The problem
 
-On thirty machines at 400,000 trades a second, packed, zone 0 was killed for 6 s. Each row is one run.
+On thirty machines at 400,000 trades a second, packed, a zone was killed for 6 s. Each row is one run, and the machines and their other tenants differ.
 
-| | p99 of each second while it was down, ms | Trades that failed at its return |
+| | Worst second's p99 while it was down, ms | At its return |
 |---|---|---|
-| `fcd08019` | 137 to 169 | 5,679, in one second |
-| `4644d930`, on other machines | 64 to 114 | 47,412 |
-| `307a79af` | 230 to 500 | 95,640, in five seconds |
+| `fcd08019` | 169 | 5,679 trades failed |
+| `4644d930` | 114 | 47,412 failed |
+| `307a79af` | 502 | 95,640 failed |
+| `a33e26e5`, with the first two changes below | 117 | none failed, and 139 ms |
+| the same, and the zone returns on empty disks | 383 | none failed, and 356 ms |
 
-**Neither is mended.** `11d4fc92` addressed the first, and was reverted: with it four other stories failed, untraced, and the rig's results were mixed. It has not run on real machines.
-The stories were `a_backlog_of_deposits_drains_when_it_fills_the_task_queues`, `large_loans_stay_within_the_sent_logs_bound`, `they_pass_it_if_both_tokens_declare_their_timers_keys_too` and `drawn_scenarios_with_tiny_sent_logs_pass`.
+The calm seconds of the last two runs took 53 to 106 ms, and their machines' floor was 87. **The target of 100 ms is still missed.**
 
-## While the zone was down
+In the run of `307a79af`, the sequencers relayed under 1,000 messages a second when calm, up to 245,000 while the zone was down, and up to 946,000 at its return. All were questions for row sets, and their answers.
 
-Other tenants took 4.4 and 4.9 of the 8 cores of lane 7's two survivors. Its leader's loop was 98% busy, so its row sets were late, and every partition borrows from it.
-With [one pipeline](trailing.md), nothing covers for such a leader. But the cluster also added to its work. After 50 ms a replica probes for a late row set, and again every 40 ms. A probe is a message of its own, and passes two sequencers, as does its reply.
+- **Late row sets.** Other tenants took over half of one lane's two survivors. Every replica probed for each of that lane's row sets after 50 ms, and again every 40 ms. Each probe and reply was a message of its own through two sequencers, and often a frame.
+- **Replays.** Each of 200 restarted replicas asked all 200 senders for each window of its tasks, mostly through the live leaders.
 
-| Messages a second | Calm | Zone down | Its return |
-|---|---|---|---|
-| relayed, by all sequencers | mostly under 1,000 | 81,000 to 245,000 | 421,000 to 946,000 |
-| relayed, by lane 7's leader | 0 | 23,000 to 57,000 | 68,000 to 112,000 |
-| of row sets, by that leader | 1,300 as a follower | 2,300 to 7,500 | 1,000 to 1,600 |
+The rig could only pause a machine. With `--restart` it shows the same flood.
 
-A sender was already spared probes while its late row sets kept coming. With 200 partitions a pair exchanges three row sets a second, so that rule hardly ever applied.
+## The roofline
 
-In that commit, a replica's grace period doubles when a row set that it probed for then comes unasked. It grows by 400 ms at most, and halves each 0.9 s after that.
-The price is that a row set which is really lost in such a time is asked for that much later.
+A replica that replays 10 s needs about 6,000 row sets, or 2 MB. Both its siblings have just used exactly those. That is a few messages on a connection that exists, and none for a sequencer.
+A row set that is only late needs no question at all, but nobody can tell it from a lost one. So a question should cost a sequencer what a row set does: a copy of some bytes into a frame that leaves anyway.
 
-In the story `a_lane_that_is_only_late_is_not_flooded_with_probes`, the row sets asked for in 2 s fell from 6,124 to 317. The rig, with `fleet --players 400000 --thin 2 --slowdown 1.5 --settle 2 --seconds 3 --fail zone --fail-at 0.5`:
+## What changed
 
-| | Median; p99 in ms | Relayed frames a second | Refusals, which the clients sent again |
-|---|---|---|---|
-| seed 2, before | 105; 1,149 | 27,200 | 2 |
-| seed 2, with it | 78; 317 | 4,600 | 0 |
-| seed 3, before | 215; 1,813 | 29,200 | 62,000 |
-| seed 3, with it | 84; 1,600 | 20,600 | 433,000 |
-
-In seed 3 one lane's survivors lose 51% and 60% of their time, and cannot carry its load at all. Its refusals rose, and why is not known.
-
-## The return
-
-- Lane 7's leader made 74,000 of the refusals, and most throttling on all lanes was `throttled_behind`. `sequencer_gate_full` was not counted in those seconds, and no lane had an election. So the gate was not the cause in this run.
-- Relayed messages rose fourfold. A returning sequencer of lane 7 sent 55,000 to 63,000 a second, which is what `probe_cost` allows, and a follower of another lane 46,000. The live leaders' loops went from about 0.8 busy to over 0.9.
-  A replay asks all 200 senders for each window of tasks, and a live sender replies through its own dispatcher, which is often the leader.
-- In the run of `4644d930`, each sequencer's worst second had 10,000 to 47,000 relayed messages. That may be what silenced its leaders. It is not proven.
-- Lane 7 got its better leader back only four seconds after the restart. The failures ended a second later.
-
-| Tried | Result |
+| Change | Its own gain |
 |---|---|
-| a replay asks a sibling's archive first, in one message that passes no sequencer | no change in a story of 6 partitions, probably because the replay asks before it has heard from a sibling. An archive also starts at the crash, and a replay up to 10 s earlier, at the checkpoint |
-| the longer grace period also for a replica that has fallen behind | p99 of 1,497 against 1,600 in seed 3, and no change in seed 2 |
+| **A replay asks a sibling,** and so does a trailing replica. An archive keeps its inputs until the partition's watermark has passed them, while they fit in half of its memory. The trailing sibling is asked first, since no caller waits for it | in the rig, the leaders relayed 800 messages a second at the return, against 190,000. In a story of 20 partitions, none |
+| **Questions and answers are joined,** as *errands*. A sequencer does not decode them, and a busy one gives them no frame | in a lane's overload, about 5,500 messages of the leaders for 19,000 errands, each of which used to be two messages of some sequencer |
+| **A replay has one question open** at an archive, and gets row sets up to 1 KB without an offer | not measured. A profile of a one-core replica that replayed from a disk showed the scans of a long queue |
+| **A roll call in a stall.** The Rust client asks silent sequencers for their status, and copies only the requests of those that do not reply | see the last table |
+| **An election of the epoch leader does not make a batch overdue,** and a gateway turns only to lanes whose leaders it hears | see the last table |
 
-What to try next:
+The first two together, with `fleet --players 200000 --thin 4 --slowdown 1.5 --settle 2 --seconds 7 --fail zone --fail-at 2 --restart 2`. Its leaders are 80 to 90% busy when calm, so the seconds before the fault vary widely too.
 
-1. Keep archives from a sibling's last checkpoint, and let a replay wait for its siblings' first reports. Then no replay needs a sequencer for row sets.
-2. Or send a replay's probes and their replies straight between replicas, as large row sets go.
-3. Give the rig a restart. It can only pause a machine, so it cannot show a replay.
+| Worst second's p99, ms | Before the fault | At the loss | At the return |
+|---|---|---|---|
+| seed 1: before; after | 120; 141 | 221; **277** | 730; 93 |
+| seed 2 | 546; 404 | 865; 656 | 832; 194 |
+
+Beside a drop, with `--partitions 40 --lanes 4 --players 100000 --drop 30000 --thin 2 --noise uneven`, no claim is refused. The worst second takes 81 ms at the loss. At the return it takes 52 ms after a pause, and 66 after a restart, with or without disks.
+With 27 real processes on a shared, overloaded machine, 8,000 claims a second were refused once in each of two runs: 997 at a wipe with the old program, and 809 after a pause with the new one. There a zone's catching up takes the serving zones' cores.
+
+## The moment of failure
+
+An election stops the order for 40 to 50 ms. But leaders that are 80% busy need four times as long to work off what has gathered, and all that is sent twice adds to that.
+When the first sequencer answered again, the client gave the others 5 ms, and then copied all that they owed. Gateways blamed their own lanes for the pause, and turned to the next lane, whose leader might have died with the same zone.
+
+With `--players 200000 --thin 6 --slowdown 1.3 --settle 3 --seconds 1 --fail-at 0.3`, and a client that is modelled on the real one. The figure is the second's p99, in ms.
+
+| Seed | 1 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|
+| the epoch leader's machine: before | 84 | 331 | 78 | 66 | 144 | 79 |
+| with only a first form of the gateway's change | 84 | 203 | 78 | 66 | | |
+| with both changes | 73 | 221 | 69 | 56 | 126 | 69 |
+| its zone: before | 372 | 339 | 764 | 107 | 322 | 282 |
+| with only that form | 398 | 346 | 293 | 109 | | |
+| with both | 103 | 336 | 301 | 85 | 266 | 276 |
+
+Seeds 6 and 7 were not looked at while the changes were made. Neither change has run on separate machines.
+
+## What lost, and wrong guesses
+
+- **A longer wait before probes that prove needless** (`11d4fc92`). It cut the row sets asked for from 6,124 to 317 in a story, but delays each real loss, and stalled four other stories. Joining leaves the timers alone.
+- **Asking a sibling's archive as it was.** It began at the crash, and a replay begins up to 10 s earlier, at the checkpoint.
+- **That only a replica which is far behind replays.** Within 40 epochs of the newest it counted as current and active, and 146 questions still went to the senders. All that was ordered before its start now counts.
+- **That a replaying replica's pace shuts the drop's gate.** A gateway heeds only the pace that comes with a first result.
+- **That asks for a gate went to its dead keeper** for a second 120 ms. No keeper was passed over in those runs. A trace of the batches that were written off showed the dead lane.
+- **Forgiving a batch every long gap between epochs.** An idle cluster has only long gaps, so a lost batch would never have been overdue.
+
+## What is left
+
+- In seed 4, a lane's survivors lose 51% and 55% of their time, and no other pipeline covers for them. On the real fleet, the epoch log's majority needed a machine that lost half of its cores while the wiped zone was away.
+- A sequencer catches up unpaced. A leader sends it up to 128 appends in one turn, and an empty one fetches the whole log. That is the likely cause of the 356 ms, in a second with 147 epochs for the usual 200.
+- A replica whose own sequencer is still starting takes its old slices from the next one, which may lead.
+- Under a drop an archive's spare inputs last a second or two. The host's replay asks the senders for what is older.
+- The clients for Go, Python and TypeScript hedge each request by itself, and hold no roll call. `lockstep proxy` does.
