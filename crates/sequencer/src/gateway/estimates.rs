@@ -20,8 +20,9 @@ use lockstep_model::{Allowance, Time};
 const SMOOTHING: f32 = 1.0 / 8.0;
 /// The share of runs that may need more than a generous allowance.
 const RARE: f32 = 1.0 / 256.0;
-/// Below this level, requests that need more than the least allowance are rare enough to ignore.
-const NEGLIGIBLE_LEVEL: f32 = 0.25;
+/// Below this level, requests that need more than the least allowance are rare enough to ignore. Each of
+/// those runs twice, so they must be no more than a few in a hundred.
+const NEGLIGIBLE_LEVEL: f32 = 1.0 / 64.0;
 /// A request that is expected to need more is *heavy*.
 pub const MAX_LIGHT: Allowance = Allowance::at_level(2);
 /// A run that needs more may be *long*.
@@ -160,6 +161,19 @@ mod tests {
         assert_eq!(after(30, Allowance::MIN), Allowance::MIN);
         assert_eq!(after(1, Allowance::FULL), Allowance::MIN);
         assert_eq!(after(30, Allowance::FULL), Allowance::FULL);
+    }
+
+    #[test]
+    fn a_procedure_that_often_needs_a_little_more_is_allowed_that_and_charged_the_least() {
+        let mut estimate = Estimate::default();
+        for run in 0..100 {
+            estimate.learn(
+                (Allowance::at_level((run % 8 == 0).into()), 0),
+                Time::default(),
+                MEMORY,
+            );
+            assert_eq!(estimate.quote(Allowance::MIN), (Allowance::MIN, Allowance::at_level(1)));
+        }
     }
 
     #[test]
