@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [reads outside the log](reads.md) | barriers and floors in place of clocks; a read's own rows in place of finished epochs |
 | [watches](watches.md) | a prefix's own writes in place of the change log; a fresh copy as the one remedy; prompt replicas |
 | [timers](timers.md) | rows in 16 queues, keys that do not depend on the time, and reads without locks |
+| [inserted keys and sent calls](sent-calls.md) | a key that holds its position is new; one row for each sender, in the timers' queues |
 | [the kits, and what operators see](kits-and-operators.md) | a compiler transform; a Rust kit without `std`; metrics by procedure; the console's history |
 | [the trial of 0.2](trial-of-0.2.md) | a new operator's trial, from the documents alone |
 | [full fleet](full-fleet.md) | 10 GB on machines of one core, and then 600 of them |
