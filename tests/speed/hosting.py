@@ -12,6 +12,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import closing
 from http.client import HTTPConnection
@@ -30,7 +31,8 @@ BARE = {name: value for name, value in os.environ.items() if "LOCKSTEP" not in n
 MAX_CALLERS = 256
 CROWD = int(os.environ.get("CROWD", 5000))
 # With a limit of 20,000 open files, one token may have fewer than 4,000 connections.
-CROWD_TOKENS, CROWD_PROCESSES = int(os.environ.get("CROWD_TOKENS", 2)), 4
+CROWD_TOKENS = int(os.environ.get("CROWD_TOKENS", 2))
+CROWD_PROCESSES = int(os.environ.get("CROWD_PROCESSES", 20))
 
 
 def cpu_s(pid: int) -> float:
@@ -159,7 +161,12 @@ def crowd(cluster: Cluster) -> None:
             subprocess.Popen(command, env=env, stdout=subprocess.PIPE, text=True)
             for env in islice(envs, CROWD_PROCESSES)
         ]
-        print([json.loads(it.stdout.readline()) for it in loads if it.stdout])
+        starts = [json.loads(it.stdout.readline()) for it in loads if it.stdout]
+        connected, took_s = (
+            sum(it["connected"] for it in starts),
+            max(it["seconds"] for it in starts),
+        )
+        print(f"{connected} connected in {took_s:.1f} s")
         time.sleep(10)
         if interval_s > seconds:
             node = cluster.nodes[sequencers[0]]
@@ -174,7 +181,8 @@ def crowd(cluster: Cluster) -> None:
             time.sleep(8)
         reports = [json.loads(it.communicate()[0]) for it in loads]
         waits = [wait for it in reports for wait in it["waits_us"]]
-        print(summary(waits or [0], seconds), "failures:", [it["failures"] for it in reports])
+        failures = sum((Counter(it["failures"]) for it in reports), Counter[str]())
+        print(summary(waits or [0], seconds), "failures:", dict(failures))
 
 
 def bytes_sent(address: str) -> int:

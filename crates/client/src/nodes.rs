@@ -13,7 +13,7 @@ use std::{
 use futures::future::{TryFutureExt, join_all, select_ok};
 use lockstep_api::{self as api, lockstep_client::LockstepClient};
 use lockstep_model::{PartitionId, Placement, Slot, Topology};
-use tokio::{runtime::Handle, sync::Semaphore};
+use tokio::{runtime::Handle, sync::Semaphore, time::sleep};
 use tonic::transport::Endpoint;
 
 use crate::{
@@ -23,6 +23,7 @@ use crate::{
 };
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
+const CUT_PAUSE: Duration = Duration::from_millis(500);
 const LOST_AFTER: Duration = Duration::from_secs(1);
 
 /// How many nodes are first asked at a time, and how long a silent one holds up the next.
@@ -348,9 +349,25 @@ async fn describe(
         None => NodeChannel::to_anyone(channel),
     };
     let mut node = LockstepClient::new(credentials.sign(channel));
-    let cluster = within(DESCRIBE_TIMEOUT, node.describe(api::DescribeRequest {})).await;
+    let ask = async {
+        loop {
+            match node.describe(api::DescribeRequest {}).await {
+                Err(status) if was_cut(&status) => sleep(CUT_PAUSE.mul_f32(fastrand::f32())).await,
+                answer => return answer,
+            }
+        }
+    };
+    let cluster = within(DESCRIBE_TIMEOUT, ask).await;
     let unreachable = |status| Error::Unreachable(format!("{address}: {}", explain(&status)));
     cluster.map_err(|status| refusal(&status).unwrap_or_else(|| unreachable(status)))
+}
+
+/// A node drops some handshakes when thousands come at once.
+fn was_cut(status: &tonic::Status) -> bool {
+    use std::io::{Error, ErrorKind::*};
+    let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
+    let mut kinds = causes.filter_map(|it| it.downcast_ref::<Error>()).map(Error::kind);
+    kinds.any(|it| matches!(it, BrokenPipe | ConnectionReset | UnexpectedEof))
 }
 
 pub(crate) fn brief_status() -> tonic::Request<api::StatusRequest> {
