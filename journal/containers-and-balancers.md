@@ -16,8 +16,15 @@ A default budget is now at most seven eighths of the process's limit, divided be
 
 A sequencer was gone 0.2 s after SIGTERM, and a rolling restart behind HAProxy failed 57 of 2,762 requests.
 
-`--stop-delay` is 0 by default. The documents have told operators to allow 3 s for a stop, and a sequencer that is killed before it drains does not hand over its note, which can cost an operator's visit.
-Guessing the delay from the probes' spacing fails with several balancers, whose probes interleave.
+`--stop-delay` came first, with a default of 0, which helped nobody who had not read about it.
+
+- **A fixed default** would slow every stop, also where only the clients call, which need none.
+- **The default now follows the probes:** four of the longest of the last eight gaps, for each source that still asks, and only once a caller has come that names no node. Several balancers at one address interleave their probes, which is why it takes the longest gap. Evenly spaced ones can still fool it.
+- **The price:** operators were told to allow 3 s, and a sequencer that is killed before it drains does not hand over its note. The changelog has the step, and the unit allows 30 s.
+
+Behind HAProxy with its default checks and no retries, the node waited 8.0 s, and a rolling restart failed 0 of 12,219 requests.
+
+An open cluster refused a Service's name, as a defence against DNS rebinding. That attack needs a name that the attacker can register, so names without dots and under `.svc`, `.cluster.local` and `.internal` now pass. `service.namespace` does not, since `dev` and `app` are also top-level domains.
 
 ## A name that is published only once the node is ready
 
@@ -36,3 +43,24 @@ The forwarder's own refusals are all `UNAVAILABLE`. If a proxy repeats a call, a
 The first version failed its test when the leader was paused: a client's connections to the other two sequencers could both pass through the paused one, and requests timed out after 9 s. A forwarded connection is now dialled again when a status poll gets no answer.
 
 A client chooses its way once, so that a failure on the direct way never moves load onto a forwarder. The cost of the hop has not been measured.
+
+## Idle clients
+
+Each client asked each sequencer for its whole status twice a second: 8.5 KB/s. A brief status and a poll every 4 s while idle leave 38 B/s, by the same script with 100 Python clients. The two were not timed apart, but the interval accounts for a factor of 8, and so the size for 28.
+
+- **A header, and no new field,** asks for the brief status, because a node of 0.2 refuses a field that it does not know.
+- **10 s** would be cheaper, but a deadline that is taken from the client's log time allows only 10 s.
+- **A stream of statuses** would cost nothing while idle, but reserves 512 KiB on the node.
+
+That reservation was the next limit. A Rust client keeps a pipeline to each sequencer, so by arithmetic about 1,750 of them filled a token's share, and every proxy is such a client. Once a token holds an eighth of its share, a new pipeline pays only for the bytes that it holds.
+The first version did that for every pipeline. An existing test failed, rightly: a pipeline that was admitted had never been ended for lack of room. Now the client asks for it.
+
+@@CROWD
+
+## The Helm chart
+
+conda-forge has Kubernetes' API server and controller manager, so the test runs the guide against those, with a stand-in for the kubelet. Rendering alone would have missed this: a budget of `maxUnavailable: 1` over one partition's three pods counts from all the pods of their three StatefulSets, and allowed no eviction at all. It is `minAvailable: 2`.
+
+- **One StatefulSet for each role and zone.** A single one could roll by itself, but cannot pin a pod to a zone by its index. Six would roll at once, so they do not roll, and a script takes a zone at a time.
+- **No Job founds the cluster.** It would run again on lost volumes, and would need the root token in the cluster.
+- **Helm does not make the certificates.** Its functions cannot write the root token's hash, nor the key that seals the tokens.
