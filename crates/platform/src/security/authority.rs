@@ -34,13 +34,18 @@ pub struct Authority {
     chain: Vec<Certificate>,
 }
 
+/// The library's default is P-384, with which a handshake takes milliseconds, and a fleet cannot reconnect in time.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 impl Authority {
     /// A new key and its certificate, in PEM.
     pub fn generate(name: &str) -> Result<(String, String), rcgen::Error> {
         let mut params = lasting(name, SystemTime::now() + DAY * AUTHORITY_DAYS);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok((key.serialize_pem(), params.self_signed(&key)?.pem()))
     }
 
@@ -77,7 +82,7 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let signed = params.signed_by(&key, &self.issuer)?;
         if !Certificate::new(signed.der().clone())?.names_as_issuer(&self.chain[0]) {
             return Err("the CA's subject repeats an attribute, which `lockstep certs` cannot \
