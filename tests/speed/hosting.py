@@ -57,7 +57,7 @@ def rate(cluster: Cluster) -> None:
     """The proxy's CPU for each trade that comes over a gRPC pipeline."""
     bench(cluster, None, "--seconds", "1")
     with proxy(cluster.env) as (process, address):
-        for wanted in 100_000, 100_000, 200_000:
+        for wanted in 100_000, 100_000, 150_000:
             began = cpu_s(process.pid)
             report = bench(cluster, address, "--rate", str(wanted), "--warmup", "0")
             each_us = (cpu_s(process.pid) - began) / (10 * wanted) * 1e6
@@ -74,7 +74,7 @@ def added(cluster: Cluster) -> None:
     with proxy(cluster.env) as (_, address):
         for wanted in "2000", "50000":
             for way in [None, address] * 3:
-                report = bench(cluster, way, "--rate", wanted, "--seconds", "5", "--warmup", "1")
+                report = bench(cluster, way, "--rate", wanted, "--seconds", "4", "--warmup", "1")
                 print(f"{wanted}/s {'proxied' if way else 'direct '}: {brief(report)}")
 
 
@@ -102,8 +102,11 @@ def thin_load(
 
 def add_players(cluster: Cluster) -> None:
     cluster.run("deploy", str(ROOT / "examples/marketplace/marketplace.wasm"))
-    for name in (f"{side}{number}" for side in "ab" for number in range(MAX_CALLERS)):
-        cluster.run("put", f"{{{name}}}/coins", "1000000000")
+    keys = [f"{{{side}{number}}}/coins" for side in "ab" for number in range(MAX_CALLERS)]
+    with proxy(cluster.env) as (_, address), closing(HTTPConnection(address)) as link:
+        puts = {"mutations": [{"key": key, "put": 10**9} for key in keys]}
+        link.request("POST", "/v1/update", json.dumps(puts))
+        assert link.getresponse().status == 200
 
 
 def clients(cluster: Cluster) -> None:
