@@ -109,6 +109,7 @@ enum Command {
 fn main() -> ExitCode {
     abort_on_panic();
     memory::tune();
+    lockstep_platform::security::install_tls_provider();
     let command = match Cli::try_parse() {
         Ok(cli) => cli.command,
         Err(mistake) if mistake.use_stderr() => mistake.exit(),

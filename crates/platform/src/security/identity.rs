@@ -61,6 +61,14 @@ pub fn certified_name(node: NodeId) -> ServerName<'static> {
     format!("{node}.lockstep.invalid").try_into().expect("a node's name is a DNS label")
 }
 
+/// Has this process's TLS clients offer X25519 first, which saves them a round trip and most of a handshake's CPU.
+pub fn install_tls_provider() {
+    #[expect(deprecated, reason = "it lacks post-quantum key exchange, as the docs say")]
+    let mut provider = ring::default_provider();
+    provider.kx_groups.sort_by_key(|it| it.name() != rustls::NamedGroup::X25519);
+    _ = provider.install_default();
+}
+
 impl Identity {
     pub fn load(certs: &Certs, me: NodeId) -> Result<Identity, CertsError> {
         let identity = Identity::load_without_root(certs, me)?;
@@ -118,6 +126,8 @@ impl Identity {
                 ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
                 ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
             ],
+            // P-384 takes a millisecond or more, and the library's clients offer it first.
+            kx_groups: vec![ring::kx_group::X25519, ring::kx_group::SECP256R1],
             ..ring::default_provider()
         });
         // A wrong or expired certificate is better reported here than by every peer.

@@ -25,7 +25,7 @@ use std::{
 pub use certs::{Certs, Issued};
 pub use gossip::Gossip;
 pub use grant::{Grant, Rights, Role, check_procedure_patterns, names_procedure};
-pub use identity::{Expiry, Identity, certified_name};
+pub use identity::{Expiry, Identity, certified_name, install_tls_provider};
 pub use keyring::Keyring;
 pub use lockstep_membership::copy::Versioned;
 use lockstep_model::text;
