@@ -55,7 +55,22 @@ Each client asked each sequencer for its whole status twice a second: 8.5 KB/s. 
 That reservation was the next limit. A Rust client keeps a pipeline to each sequencer, so by arithmetic about 1,750 of them filled a token's share, and every proxy is such a client. Once a token holds an eighth of its share, a new pipeline pays only for the bytes that it holds.
 The first version did that for every pipeline. An existing test failed, rightly: a pipeline that was admitted had never been ended for lack of room. Now the client asks for it.
 
-@@CROWD
+An idle client's CPU fell less than its bytes: from about 260 µs a second of each sequencer to 110 to 130. What remains was not profiled. Each connection has timers of its own.
+
+## A crowd that connects at once
+
+`tests/speed/hosting.py crowd` starts 5,000 Rust clients in ten processes, with two tokens, over TLS. The machine had a load of 40 to 85 on 32 cores.
+
+| After | Connected, in two runs |
+|---|---|
+| nothing, with four processes | 0 and 0 |
+| the first call is repeated if the node drops the handshake | 166 and 73 |
+| P-256 certificates | 1,552 and 2,235 |
+| no key exchange by P-384 | 4,568 and 4,283 |
+| it is repeated for 10 s, after any kind of drop | LASTRUN |
+
+The first guess was the node's limit on handshakes. The cause was that both libraries default to P-384, which took three quarters of the CPU. The `lockstep` program now offers X25519 first. The Rust library does not set its process's default, so it pays for one useless key and a round trip.
+Those that connected then paid every 5 s while each sequencer in turn was killed and restarted. With both P-384 fixes no payment failed, but the p99 was 4 s.
 
 ## The Helm chart
 

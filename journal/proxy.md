@@ -17,4 +17,16 @@ The thin clients keep the policy that the proxy cannot have for them: they make 
 
 ## Measured
 
-@@PROXY
+By `tests/speed/hosting.py`, on a secure cluster of four partitions. **The machine had 32 cores and a load of 45 to 70, and the build had no LTO,** so these are poor figures, and none was taken on a quiet machine.
+
+| What | Target | Measured |
+|---|---|---|
+| the longest wait with the leader paused for 2 s | 150 ms | HTTP 28 and 26 ms, C# 46, Java 79. The script's time limit cut off the other runs |
+| the wait that the proxy adds, at 2,000 trades/s from the Rust client, three runs in turn | 0.3 ms at p99 | **missed here:** p50 6.0 to 6.3 ms directly and 6.9 to 7.3 through it; p99 13.2 to 13.9 and 14.6 to 18.1. Each hop waited for a core |
+| the proxy's CPU for a trade over a gRPC pipeline | 10 µs | 8 µs at 50,000/s on an open cluster, by `lockstep bench`. **100,000/s was not shown:** the cluster refused over half |
+| the same over HTTP/1.1 | 10 µs | **missed:** about 42 µs, so a core carries about 24,000/s |
+| C#, 16 and 256 callers | | 2,140/s with a p99 of 15 ms, and 16,053/s with 27 ms |
+| Java, the same | | 2,109/s with 15 ms, and 17,556/s with 27 ms |
+
+Without the proxy, 16 callers had a median of 8.5 ms from C# and 9.3 from Java, against 6.2 and 6.9 with it, since the proxy finds the leader.
+A Rust client behind the proxy hedges to the same proxy, and under overload it failed more than a direct one.

@@ -349,15 +349,17 @@ async fn describe(
         None => NodeChannel::to_anyone(channel),
     };
     let mut node = LockstepClient::new(credentials.sign(channel));
-    let ask = async {
-        loop {
-            match node.describe(api::DescribeRequest {}).await {
-                Err(status) if was_cut(&status) => sleep(CUT_PAUSE.mul_f32(fastrand::f32())).await,
-                answer => return answer,
-            }
+    let (began, mut is_crowded) = (Instant::now(), false);
+    let cluster = loop {
+        let answer = within(DESCRIBE_TIMEOUT, node.describe(api::DescribeRequest {})).await;
+        let Err(status) = &answer else { break answer };
+        is_crowded |= was_cut(status);
+        let may_pass = was_cut(status) || status.code() == tonic::Code::DeadlineExceeded;
+        if !is_crowded || !may_pass || began.elapsed() > 2 * DESCRIBE_TIMEOUT {
+            break answer;
         }
+        sleep(CUT_PAUSE.mul_f32(fastrand::f32())).await;
     };
-    let cluster = within(DESCRIBE_TIMEOUT, ask).await;
     let unreachable = |status| Error::Unreachable(format!("{address}: {}", explain(&status)));
     cluster.map_err(|status| refusal(&status).unwrap_or_else(|| unreachable(status)))
 }
@@ -367,7 +369,9 @@ fn was_cut(status: &tonic::Status) -> bool {
     use std::io::{Error, ErrorKind::*};
     let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
     let mut kinds = causes.filter_map(|it| it.downcast_ref::<Error>()).map(Error::kind);
+    // The HTTP library has only these words for a connection that ends after its handshake.
     kinds.any(|it| matches!(it, BrokenPipe | ConnectionReset | UnexpectedEof))
+        || explain(status) == "connection closed"
 }
 
 pub(crate) fn brief_status() -> tonic::Request<api::StatusRequest> {
