@@ -67,10 +67,11 @@ An idle client's CPU fell less than its bytes: from about 260 µs a second of ea
 | the first call is repeated if the node drops the handshake | 166 and 73 |
 | P-256 certificates | 1,552 and 2,235 |
 | no key exchange by P-384 | 4,568 and 4,283 |
-| it is repeated for 10 s, after any kind of drop | LASTRUN |
+| it is repeated for 10 s, after any kind of drop | 5,000 and 4,811, in 14 and 17 s |
 
 The first guess was the node's limit on handshakes. The cause was that both libraries default to P-384, which took three quarters of the CPU. The `lockstep` program now offers X25519 first. The Rust library does not set its process's default, so it pays for one useless key and a round trip.
-Those that connected then paid every 5 s while each sequencer in turn was killed and restarted. With both P-384 fixes no payment failed, but the p99 was 4 s.
+Those that connected then paid every 5 s while each sequencer in turn was killed and restarted. In the fourth step no payment failed, with a p99 of 4 s. In the last, 760 of about 38,500 were refused or unknown.
+**So the target, that 5,000 reconnect and fail no trade, is not met here,** and has not been tried on a quiet machine. With 20,000 open files, a node keeps only 2,500 handshakes and drops the oldest, which wastes the work done on them. Leaving new connections in the kernel's queue for a moment is the next thing to try.
 
 ## The Helm chart
 
