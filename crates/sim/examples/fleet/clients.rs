@@ -197,6 +197,10 @@ impl Clients {
         self.pending.values().find(|it| it.lane == lane).map(|it| it.due_at)
     }
 
+    pub fn is_claim(&self, SubmissionId(number): SubmissionId) -> bool {
+        self.pending.get(&number).is_some_and(|it| it.class == Class::Claim)
+    }
+
     pub fn has_ended(&self, now: f64) -> bool {
         let oldest = self.pending.first_key_value();
         now > self.window.end && oldest.is_none_or(|(_, it)| it.due_at >= self.window.end)

@@ -13,6 +13,7 @@ use crate::{clients::Ended, cores::Core, floor, load::Class, machine::NEVER, wor
 
 pub fn print(world: &mut World) {
     world.tally.stage_times.sort_by_key(|it| it.1.total());
+    world.tally.claim_times.sort_by_key(|it| it.1.total());
     let World { options, clients, tally, .. } = &*world;
     let waits = |filter: &dyn Fn(&Ended) -> bool| {
         quantiles(clients.ended.iter().filter(|it| filter(it)).map(|it| it.wait_us).collect())
@@ -33,6 +34,9 @@ pub fn print(world: &mut World) {
     );
     if options.drop > 0.0 {
         println!("claims {}", waits(&|it| it.class == Class::Claim));
+        let (half, all) = (tally.claim_times.len() / 2, tally.claim_times.iter());
+        println!("claims' quicker half: {}", stages(all.clone().take(half)));
+        println!("claims' slowest tenth: {}", stages(all.rev().take(half / 5)));
     }
     if options.no_retries {
         let rate = |it: u64| it as f64 * f64::from(options.thin) / options.seconds;

@@ -85,6 +85,8 @@ pub struct Tally {
     pub frames: BTreeMap<&'static str, [u64; 2]>,
     /// With the sequencer that took the request.
     pub stage_times: Vec<(usize, StageTimes)>,
+    /// The same for the claims alone.
+    pub claim_times: Vec<(usize, StageTimes)>,
     pub leader_changes: u32,
     pub counters_before: Counters,
     counters_of_the_dead: Counters,
@@ -471,6 +473,8 @@ impl World {
         }
         if self.is_measuring() {
             self.tally.stage_times.extend(turn.stage_times.iter().map(|it| (index, it.1)));
+            let claims = turn.stage_times.iter().filter(|it| self.clients.is_claim(it.0));
+            self.tally.claim_times.extend(claims.map(|it| (index, it.1)));
         }
         self.spend(role, work_us, kernel_us);
         let node = &mut self.nodes[index];
