@@ -80,6 +80,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [skew](skew.md) | busy players stay home and their crossings keep a cadence; a summary beside each crossing trade |
 | [busy inventories](busy-inventories.md) | fences for large tags, ranks for long keys, results sent together, and quicker contended runs |
 | [beats](beats.md) | two beats on their way; no tracking of chance repeats; a backlog of skewed traffic; a crowd that flapped |
+| [slow beats](slow-beats.md) | a gate that bounds a beat, later probes for its rows, one cadence for fragments; what a claim waits for |
 | [states that feed themselves](self-feeding-states.md) | work that grew with an outage or a replay; where a power cut's seconds go |
 | [adds that commute](commuting-adds.md) | deposits: a fee wallet that joins no bundle, and a sum that cannot fail |
 | [replay](replay.md) | why a power cut of 200 partitions cost 22 s: a storm of probes, and waits for parts |

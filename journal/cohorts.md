@@ -71,7 +71,7 @@ These are single runs of 4 s with the Go client, on 4 partitions and 2 lanes wit
 
 ## Skew on slow machines: not solved
 
-`examples/fleet --partitions 40 --lanes 4 --rate 150000 --zipf 0.99 --settle 1 --slowdown S` shows it. At 1.5 the median trade takes 40 ms, at 2.5 it takes 150, and at 3.5 it takes 920, where even traffic takes 51.
+[Slow beats](slow-beats.md) has since eased this. `examples/fleet --partitions 40 --lanes 4 --rate 150000 --zipf 0.99 --settle 1 --slowdown S` shows it. At 1.5 the median trade takes 40 ms, at 2.5 it takes 150, and at 3.5 it takes 920, where even traffic takes 51.
 
 By the rig's prices, the busiest wallet is then used for more than a second each second: its home runs its local trades, the beat's host runs the bundle, and it travels between them. Each processor is idle
 while the other works, so no gate sees a wait, and the excess queues for locks inside the log. That backlog makes more work. At 3.5, gateways resent 44,000 copies, clients hedged 121,000 times, and replicas asked for 435,000 row sets.

@@ -51,6 +51,8 @@ pub struct Slice {
     pub rounds: [Round; ROUNDS],
     /// How many loans and hosted transactions there are together.
     pub cross_partition: u32,
+    /// How many transactions of the whole early round have a hint. They may all run in one bundle.
+    pub hinted: u32,
     /// The local transactions, with the envelope of each section's first.
     pub locals: Vec<(Envelope, LocalSection)>,
     pub pooling: Pooling,

@@ -52,6 +52,10 @@ const MAX_SPARES: usize = 2048;
 /// How many are fetched into the processor's cache together.
 const WARM_SPARES: usize = 8;
 
+/// What a transaction with a hint may add to its bundle's time on a slow machine, with the quieter ones that join it.
+/// Every home of a large bundle would otherwise probe for its rows, through leaders that are short of time already.
+const TIME_PER_HINTED: Duration = Duration::from_micros(200);
+
 /// Iterates in an order that depends only on what was done to it, so that a seed replays.
 type Map<T> = IndexMap<LoanId, T, ByLoan>;
 
@@ -68,6 +72,8 @@ pub struct Inbox {
     /// Added to their grace while the replica trails. Its row sets are late when the active replicas are, and it
     /// would only ask replicas that wait as well.
     pub patience: Duration,
+    /// Added to the grace of the row sets that may wait for the bundles of the epoch that is being admitted.
+    bundle_time: Duration,
     /// Probes are paced by a token bucket. Each takes this long to pay for, and all are paid for by then.
     pub probe_cost: Duration,
     probes_paid_at: Time,
@@ -149,6 +155,21 @@ impl Inbox {
     #[inline]
     pub fn first_pull(&self, now: Time, replaying: bool) -> Pull {
         if replaying { Pull::AT_ONCE } else { Pull::after_grace(now + self.patience, &self.timers) }
+    }
+
+    /// Notes how many transactions of the next slice's early round have a hint.
+    pub fn expect_bundles(&mut self, hinted: u32) {
+        self.bundle_time = (TIME_PER_HINTED * hinted).min(self.timers.max_timeout / 2);
+    }
+
+    /// When to ask instead for a return, or for a loan of contended keys.
+    #[inline]
+    pub fn after_bundles(&self, pull: Pull) -> Pull {
+        if pull.due() == Pull::AT_ONCE.due() {
+            pull
+        } else {
+            Pull::at(pull.due() + self.bundle_time)
+        }
     }
 
     /// Notes that an admitted task needs a row set.

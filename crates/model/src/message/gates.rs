@@ -14,13 +14,15 @@ pub enum GateId {
     Partition(PartitionId),
     /// No processor, but the pace at which wide transactions may bring locks to a partition.
     Locks(PartitionId),
+    /// No processor either, but the pace at which requests may join the slow beats of that partition's cadence.
+    Beats(PartitionId),
     #[default]
     Sequencer,
 }
 
 impl GateId {
-    pub fn of_partition(partition: PartitionId) -> [GateId; 2] {
-        [GateId::Partition(partition), GateId::Locks(partition)]
+    pub fn of_partition(partition: PartitionId) -> [GateId; 3] {
+        [GateId::Partition(partition), GateId::Locks(partition), GateId::Beats(partition)]
     }
 }
 
@@ -31,6 +33,7 @@ impl std::fmt::Display for GateId {
             GateId::Locks(partition) => {
                 write!(formatter, "partition {partition}'s memory for locks")
             }
+            GateId::Beats(partition) => write!(formatter, "the hot keys of partition {partition}"),
             GateId::Sequencer => write!(formatter, "this sequencer"),
         }
     }
@@ -124,7 +127,7 @@ impl Pace {
     /// more of its allowance. The least allowance is four trades' worth.
     pub fn of(self, flow: Flow, gate: GateId) -> Pace {
         let min_ns = match (gate, flow.class) {
-            (GateId::Sequencer, _) => 0,
+            (GateId::Sequencer | GateId::Beats(_), _) => 0,
             (_, Class::Heavy) => 2500,
             // Less than a compiled trade or claim takes, or this would cap a partition's throughput.
             _ => 2000,
@@ -137,7 +140,7 @@ impl Pace {
     pub fn at_worst(self, gate: GateId) -> Pace {
         match gate {
             GateId::Sequencer => self,
-            GateId::Locks(_) => Pace { unit_ns: 0, ..self },
+            GateId::Locks(_) | GateId::Beats(_) => Pace { unit_ns: 0, ..self },
             GateId::Partition(_) => Pace { unit_ns: self.unit_ns.clamp(8000, 12_000), ..self },
         }
     }

@@ -18,6 +18,8 @@ pub struct ContentionTuning {
     pub host_capacity: u32,
     /// The longest that a cadence waits for its previous batches to run.
     pub max_cadence_wait: Duration,
+    /// A skewed market's beats are kept to what their host runs in this time.
+    pub beat_time: Duration,
     /// The longest that a claim waits for its [previews](crate::message::preview), which is longer than a pause takes
     /// to be noticed. A dispatcher keeps a partition's previews of as long a time.
     pub max_preview_wait: Duration,
@@ -34,6 +36,7 @@ impl ContentionTuning {
             regroup_interval: base.report_interval * 5,
             host_capacity: base.limit(70_000, 100) as u32,
             max_cadence_wait: base.round_trip * 40 + base.epoch_interval * 3,
+            beat_time: (base.report_interval * 2 / 5).max(base.epoch_interval * 2),
             max_preview_wait: base.round_trip * 40 + base.report_interval,
             proxy_for: base.round_trip * 400 + base.report_interval * 10,
         }

@@ -87,7 +87,14 @@ pub fn choose(
             *host = set.host.min(*host);
         }
     }
-    sets.iter_mut().for_each(|set| set.cadence = Cadence(families[&set.family].1));
+    // A skewed market is known only as fragments at first, and again while it is throttled. Each further cadence
+    // would add its own trips to the busiest keys' queues. So a much quieter family joins that of the busiest.
+    let busiest_at_home = sets.iter().find(|set| set.stays_home).map(|set| families[&set.family]);
+    for set in sets.iter_mut() {
+        let own = families[&set.family];
+        let joined = busiest_at_home.filter(|&(work, _)| set.stays_home && 3 * own.0 < 2 * work);
+        set.cadence = Cadence(joined.unwrap_or(own).1);
+    }
     let has_moved = |set: &&Set| {
         busiest(set).seat.is_some_and(|old| old.host != set.host && old.since <= settled)
     };

@@ -127,7 +127,9 @@ impl Gateway {
     ) -> bool {
         let (submission, flow) = (&self.requests[slot].submission, charge.flow);
         let key = flow.hot.and_then(|_| self.admission.hot_key(submission));
+        // The frontend cannot tell which requests would be paced.
         if flow.class != Class::Light
+            || matches!(gate, GateId::Beats(_))
             || flow.hot.is_some() != key.is_some()
             || !submission.is_ordinary()
         {

@@ -127,7 +127,7 @@ impl ThrottleReason {
                 (LastFew, Overloaded, ThrottledDiskFull, "the disks of PLACE have no room until a compaction ends"),
             Reason::GateFull(gate @ GateId::Sequencer, _) =>
                 (None, over_share(gate), SequencerGateFull, "CALLER sends more WHAT than its share of PLACE"),
-            Reason::GateFull(GateId::Partition(_), Flow { hot: Some(_), .. }) =>
+            Reason::GateFull(GateId::Partition(_), Flow { hot: Some(_), .. }) | Reason::GateFull(GateId::Beats(_), _) =>
                 (None, hot_key, PartitionGateFull, "CALLER sends more WHAT than its share of PLACE"),
             Reason::GateFull(gate, _) =>
                 (None, over_share(gate), PartitionGateFull, "CALLER sends more WHAT than its share of PLACE"),

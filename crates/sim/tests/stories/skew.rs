@@ -1,4 +1,4 @@
-//! What one paused partition does to the trades of a skewed market that do not name it.
+//! What one paused partition does to the trades of a skewed market that do not name it, and what slow machines do.
 //!
 //! A trade that is ordered after another on the same key must wait for it. The story works out from the
 //! log which waits that explains, and counts the others. Add `-- --nocapture` to see the figures.
@@ -11,7 +11,7 @@ use lockstep_model::{
     txn::{Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
-use lockstep_sim::{Kind, MS, Micros, RANDOM, SECOND, Scenario, World};
+use lockstep_sim::{Costs, Kind, MS, Micros, RANDOM, SECOND, Scenario, World};
 
 const TOPOLOGY: Topology = Topology { lanes: 3, partitions: 12 };
 const PLAYERS: usize = 200_000;
@@ -51,11 +51,12 @@ struct Market {
     /// Of Zipf 0.99, added up.
     weights: Vec<f64>,
     trades: Vec<Trade>,
+    trades_per_ms: usize,
 }
 
 impl Market {
-    fn open(seed: u64) -> Market {
-        let mut scenario = Scenario::calm(seed, TOPOLOGY);
+    fn open(seed: u64, costs: Costs) -> Market {
+        let mut scenario = Scenario { costs, ..Scenario::calm(seed, TOPOLOGY) };
         scenario.kinds = EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
         (scenario.link_us, scenario.request_gap_us) = (400, 200 * MS);
         let mut world = World::new(scenario);
@@ -65,7 +66,7 @@ impl Market {
             Some(*sum)
         });
         let (random, weights) = (fastrand::Rng::with_seed(seed), weights.collect());
-        Market { world, random, weights, trades: Vec::new() }
+        Market { world, random, weights, trades: Vec::new(), trades_per_ms: 8 }
     }
 
     fn player(&mut self) -> usize {
@@ -73,10 +74,10 @@ impl Market {
         self.weights.partition_point(|&sum| sum < drawn)
     }
 
-    /// Sends 8,000 trades a second, of which 15% cross partitions.
+    /// Of the trades that it sends, 15% cross partitions.
     fn run(&mut self, span_us: Micros) {
         for _ in 0..span_us / MS {
-            (0..8).for_each(|_| self.trade());
+            (0..self.trades_per_ms).for_each(|_| self.trade());
             self.world.run_for(MS);
         }
     }
@@ -110,7 +111,7 @@ struct Pause {
 }
 
 fn pause_a_partition(seed: u64) -> Pause {
-    let mut market = Market::open(seed);
+    let mut market = Market::open(seed, Costs::REALISTIC);
     market.run(2 * SECOND + seed % 40 * MS);
     // A crowd's host runs trades that do not name it. Its outage is a story in `contention.rs`.
     let sets = |node| market.world.sequencer_status(node).unwrap().contended_sets;
@@ -184,4 +185,28 @@ fn known_issue_h11_a_pause_holds_up_no_trade_that_only_shares_a_beat() {
             "trades wait for where they were hosted: {fates:?}"
         );
     }
+}
+
+/// The busiest player's home and the beats' host each have time to spare, but the player's wallet has none.
+#[test]
+fn a_market_that_wants_more_of_its_busiest_wallet_than_it_has_time_for_keeps_serving_local_trades()
+{
+    let mut market = Market::open(0, Costs { transaction_ns: 200_000, ..Costs::REALISTIC });
+    market.run(SECOND);
+    market.trades_per_ms = 32;
+    market.run(2 * SECOND);
+    market.trades.clear();
+    market.run(SECOND / 2);
+    let trades = std::mem::take(&mut market.trades);
+    market.run(SECOND / 2);
+    let percent_served = |crosses: bool| {
+        let all =
+            trades.iter().filter(|it| (home(it.players[0]) != home(it.players[1])) == crosses);
+        100 * all.clone().filter(|it| market.position(it).is_some()).count() / all.count()
+    };
+    let [local, crossing] = [false, true].map(percent_served);
+    assert!(
+        local >= 85 && crossing >= 25,
+        "served: {local}% of the local, {crossing}% of the crossing"
+    );
 }

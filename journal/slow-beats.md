@@ -1,0 +1,66 @@
+# Skew on slow machines: beats that feed themselves
+
+This follows [cohorts](cohorts.md#skew-on-slow-machines-not-solved). **The collapse now comes later, and is not gone.**
+
+## The problem
+
+The figures are single runs of `examples/fleet --partitions 40 --lanes 4 --rate 150000 --zipf 0.99 --no-retries`. In A the load ramps up (`--settle 2 --slowdown 3`), and in B it starts at once (`--settle 1 --slowdown 2.5`).
+Even traffic commits all 150,000 a second in A, with a median of 42 ms. None of this has run on real machines.
+
+A trace of the beats showed three loops.
+
+1. **A slow beat makes the next one larger.** A crossing added about 70 µs to its beat, and one came every 44 µs. So beats grew from 400 crossings to 14,000 within two seconds, and local trades queued behind them. No gate saw a wait.
+2. **Every home probes for the returns of a slow beat.** That took the leaders' last spare time. The measured round trip then rose from 2.5 to 20 ms, which stretches every trip and timer.
+3. **A new market has 30 cadences,** for its first half second, and again whenever throttling hides its crossings from the log. Each adds its own trips to the busiest keys' queues.
+
+## What was built
+
+- While a skewed market's beats take over 40 ms, its hot tags' crossings pass a gate whose rate falls as 1 / delay, so a beat has a fixed size (`gateway/beats.rs`).
+- A slice says how many hints its epoch's early round has. Returns and contended loans are probed for 0.2 ms later for each, and 200 ms at most.
+- A family that stays home, with under two thirds of the busiest one's work, takes that one's cadence.
+
+| Commits a second; their median and p99 in ms | A | B |
+|---|---|---|
+| before | 85,000; 1,092 and 1,675 | 93,000; 935 and 1,418 |
+| **all three** | 120,000; 441 and 1,300 | 142,000; 238 and 847 |
+| without the gate | 80,000; 1,008 and 1,749 | 81,000; 970 and 1,365 |
+| without the later probes | 116,000; 583 and 1,549 | 132,000; 377 and 1,079 |
+
+The shared cadence was measured only beside the first two of the ideas below. There it took B from 142,000; 160 and 713, to 144,000; 66 and 593.
+
+**The price is refusals.** In A about half of the crossings are refused as `hot_key`, where all used to wait for a second or more. In the story's market of 12 partitions, at 28,000 a second, 6% of the crossings went unserved where 1% had.
+At 32,000, 91% of its local trades are served, and 77% were before.
+
+## What lost
+
+None of these was committed.
+
+| Idea | Result |
+|---|---|
+| The busiest key's home hosts the beats | B fell from 240 to 66 ms. But with 12 partitions it refused half of the crossings where the old host served all, and with 120 it committed 63,000 a second against 92,000 |
+| Stuck locks are broadcast only after 215 ms, unless a partition is down | A rose to 142,000; 365 and 1,087, and B did not change. A drop with a tiny inbox then passed its share of memory in a story, which was not traced |
+| Only crossings with a hint pay a toll at the host's gate | No gain. A throttled tag loses its hint, and two thirds of a large bundle never had one |
+| The gate's rate halves for each 15 to 40 ms of delay | It swung between beats of 300 and of 3,000 |
+| All crossings take one cadence while results are late | A fell to 106,000, and an even load was paced too |
+| Later probes for a drop's returns too | Claims' median rose from 60 to 105 ms in one run |
+
+## What is left
+
+- With `--settle 1 --slowdown 3.5`, about 40,000 commit a second. Even traffic saturates the leaders there too, but commits 141,000.
+- With `--partitions 120 --lanes 6 --rate 200000 --slowdown 2`, 92,000 commit, and 50,000 did before.
+- At 500,000 a second in A, 42,000 commit. The rig has no frontend to shed a flood, so that figure overstates the loss, by how much is unknown.
+
+In each of these the leaders are busy all the time, partly with probes and lists of stuck locks, once the backlog passes 200 ms.
+
+## What a claim waits for
+
+`fleet --thin 10 --drop 60000 --seconds 1 --settle 2` now prints the claims' stages. Nothing was changed for them.
+
+| ms | Admission | The two commits | To the host and back | The drop's lock |
+|---|---|---|---|---|
+| the median trade | 4.8 | 17.4 | 2.2 | 0 |
+| the quicker half of the claims | 9.7 | 15.5 | 15.8 | 9.0 |
+| their slowest tenth | 15.4 | 25.1 | 36.6 | 25.2 |
+
+So the preview costs 5 ms, and most of the rest is spent at the host and its lane's leader. With the host on a real machine of one core, nearly all refusals came from its gate, and hardly any from stuck locks.
+Relayed messages are no sign of probes: a healthy drop in the rig relays 35,000 frames a second, for its previews.
