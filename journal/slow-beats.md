@@ -52,6 +52,8 @@ None of these was committed.
 
 In each of these the leaders are busy all the time, partly with probes and lists of stuck locks, once the backlog passes 200 ms.
 
+With these changes, none of the story's 23 pauses holds up a trade that only shares a beat, where some did before. The cause was not traced, and a beat's host can still pause, so H11 stands as it is.
+
 ## What a claim waits for
 
 `fleet --thin 10 --drop 60000 --seconds 1 --settle 2` now prints the claims' stages. Nothing was changed for them.
