@@ -48,7 +48,7 @@ The limits now add up to 62/64 of a sequencer's budget, which leaves little for 
 ## Service
 
 The simulator's thresholds were written down from the design before the first run, and have not been changed: after a takeover, every request
-has an outcome in 400 ms. [The simulator's page](../docs/simulation.md#service-while-a-minority-is-faulty) derives them. The fault is a phase of its own. Picking out the
+has an outcome in 400 ms. [The simulator's page](../crates/sim/README.md#service-while-a-minority-is-faulty) derives them. The fault is a phase of its own. Picking out the
 healthy moments of a storm would have needed a model of how long each earlier fault lingers, and election timeouts alone back off for 22 s.
 The planted bug "one sick replica makes its partition unavailable" leaves every answer right, and is caught by this demand alone: it failed 15 seeds of 300,
 all for lack of service. Without it, 3,000 seeds passed, with 65,700 requests judged.

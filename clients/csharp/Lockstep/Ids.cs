@@ -3,7 +3,7 @@ using System.Text;
 
 namespace Lockstep;
 
-/// <summary>Makes request ids, in the form that docs/api.md gives.</summary>
+/// <summary>Makes request ids, in the form that clients/PROTOCOL.md gives.</summary>
 internal static class Ids
 {
     /// <summary>What an id of 256 bytes leaves for its tag.</summary>

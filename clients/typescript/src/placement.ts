@@ -1,4 +1,4 @@
-/** Where a request will probably run. docs/api.md defines the rule, under Routing. */
+/** Where a request will probably run. clients/PROTOCOL.md defines the rule, under Routing. */
 
 import type { IHasher } from "hash-wasm";
 import type * as pb from "./lockstep/v1/lockstep_pb.js";

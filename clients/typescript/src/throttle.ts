@@ -1,4 +1,4 @@
-/** Keeping most of a flood inside the client. docs/api.md has the rule, under Slowing down. */
+/** Keeping most of a flood inside the client. clients/PROTOCOL.md has the rule, under Slowing down. */
 
 import { isOutcome, refused } from "./answer.js";
 import type * as pb from "./lockstep/v1/lockstep_pb.js";

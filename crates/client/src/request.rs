@@ -212,7 +212,7 @@ impl Request {
     }
 
     /// The lane that feeds the partition on which the request will probably run: that of its id's
-    /// `{tag}`, or else of its first key, or else of its id. `docs/api.md` defines the rule.
+    /// `{tag}`, or else of its first key, or else of its id. See `clients/PROTOCOL.md`.
     pub(crate) fn home_lane(&self, placement: &Placement) -> Option<LaneId> {
         let chosen = self.lane.map(|lane| LaneId(lane % placement.topology().lanes));
         chosen.or_else(|| self.home(placement).map(|home| placement.dispatcher_of(home)))

@@ -1,5 +1,5 @@
 //! The kinds by which messages between nodes are counted. Each is a step of the protocol whose cost
-//! is worth knowing by itself, and `docs/monitoring.md` describes them.
+//! is worth knowing by itself.
 
 use enum_map::{Enum, EnumMap};
 
@@ -11,25 +11,38 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum MessageKind {
+    /// A batch, from a gateway to a lane's leader.
     Propose,
     LaneAppend,
     LaneAck,
+    /// What one lane needs of another's batches.
     Parts,
+    /// How far a lane has committed, and how far its deputies hold it.
     Cut,
     EpochAppend,
     EpochAck,
+    /// Committed epochs, to all sequencers.
     Epochs,
     Slices,
+    /// A replica's acknowledgement of slices.
     Pull,
+    /// Loans and returns, on each hop.
     RowSets,
     ExecResults,
+    /// Reconnaissance queries, and row sets that are asked for again.
     Relay,
     Heartbeat,
+    /// Votes, and a restarted sequencer's checks with its peers and the registrars.
     Election,
+    /// Requests for missed parts or epochs, and the news that a log has been trimmed.
     CatchUp,
+    /// Status, subscriptions, watermarks, checkpoint reports and token gossip.
     Status,
+    /// Hashes, progress, archived slices and requests for state, between a partition's replicas.
     Sibling,
+    /// Reports on sampled requests, pings between siblings, and corrections to the tick.
     Timing,
+    /// Requests for time at a gate, and its grants.
     Gate,
 }
 

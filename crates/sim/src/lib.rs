@@ -4,7 +4,7 @@
 //! checks everything that the nodes say and store against a serial run of the log. Then it heals
 //! every fault and demands progress. Work has [`Costs`] in time, and memory is held to its shares.
 //! A broken promise is a panic, which [`sweep`] catches and reports with its seed.
-//! `docs/simulation.md` has the whole picture.
+//! `crates/sim/README.md` has the whole picture.
 
 mod audit;
 mod backups;

@@ -1,4 +1,4 @@
-// Writes to chosen partitions, placed as docs/api.md says.
+// Writes to chosen partitions, placed as clients/PROTOCOL.md says.
 
 package load
 

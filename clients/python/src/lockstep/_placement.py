@@ -1,4 +1,4 @@
-"""Where a request will probably run. docs/api.md defines the rule, under Routing."""
+"""Where a request will probably run. clients/PROTOCOL.md defines the rule, under Routing."""
 
 from collections.abc import Sequence
 

@@ -6,7 +6,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.zip.CRC32;
 
-/** Makes request ids, in the form that docs/api.md gives. */
+/** Makes request ids, in the form that clients/PROTOCOL.md gives. */
 final class Ids {
     /** What an id of 256 bytes leaves for its tag. */
     private static final int MAX_TAG_BYTES = 256 - 46 - 2;
