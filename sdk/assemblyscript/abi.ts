@@ -1,4 +1,4 @@
-// The host's functions, as docs/procedures.md specifies them. Procedures use index.ts instead.
+// The host's functions, as sdk/ABI.md specifies them. Procedures use index.ts instead.
 
 import { Buffer, Bytes, Keys, Rows } from "./index";
 

@@ -1,4 +1,4 @@
-//! The result, as one JSON object or as a table. `docs/benchmark.md` explains each field.
+//! The result, as one JSON object or as a table. The crate's README explains each field.
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 

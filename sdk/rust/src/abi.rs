@@ -1,4 +1,4 @@
-//! The host's functions, as docs/procedures.md specifies them.
+//! The host's functions, as sdk/ABI.md specifies them.
 
 use crate::{Bytes, Keys};
 

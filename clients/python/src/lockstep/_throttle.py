@@ -1,4 +1,4 @@
-"""Keeping most of a flood inside the client. clients/PROTOCOL.md has the rule, under Slowing down."""
+"""Keeping most of a flood inside the client. See Slowing down in clients/PROTOCOL.md."""
 
 from dataclasses import dataclass
 
