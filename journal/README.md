@@ -105,6 +105,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the replica's path](replica-path.md) | what one trade or claim costs the core thread; why there is no second, quick path; a design for a bundle as one task |
 | [chains and implicit locks](chains.md) | where a drop waits; why each claim keeps its own loan; what a loan costs |
 | [streaks](streaks.md) | toward 200,000 claims/s on one key: claims that stay encoded, and compressed logs. The next entry supersedes its part on one core |
+| [snapshots](snapshots.md) | a snapshot is a checkpoint and its unfinished tasks' writes, and a base changes snapshots when the disk is tight |
 | [cold trades](cold-trades.md) | a replica's roofline at Kestrel's size: thinning the cache, reading ahead, and why neither huge pages nor prefetched code help a rare turn |
 | [loads at once](loads-at-once.md) | a cold drop on one core: keys that the store answers from memory, wallets that outlast items, and backlogs that fed themselves |
 | [the fleet](fleet.md) | 630 processes on real machines, where messages cost more than trades; three sizes, and the relevance filter |

@@ -57,7 +57,34 @@ One run, with 200,000 players, 4 GiB, 2,000 trades/s and the backup on. Two of t
 
 The rows follow the roles, which two of the replicas seem to have exchanged during the run. An earlier run of `fcd08019`, with no backup, took 207 µs. It was not run beside this one, so much of the difference may be the machine's.
 
-**A drop's host at 60,000/s is not measured.** `drop-host` in `tests/speed` is the load for it. On four shared cores, its traffic ran cleanly at 10,000 claims/s with small stores. At 20,000, with local buyers, 6% were refused before these changes and 9% after, with the whole cluster short of cores.
+## On machines of one core
+
+A profile of real machines with 10 GB showed what one large machine had hidden. Of a calm replica's 39% of its core, about 12 were the kernel's for cold reads: telling the virtual disk of each read apart (3.5), the page cache, and evicting from it.
+
+Most of those reads began on the executor's thread, which should have left them to jobs. On one core the job runs after the executor's turn, so it found the block that the executor had asked for, and counted it as cached. The share of misses then stays near a half, under the threshold of two thirds.
+That cause is inferred from the code and the profile.
+
+| Change | Its gain |
+|---|---|
+| A job counts only blocks that nobody has tried. A store of over twice the budget reads unlikely blocks with `O_DIRECT`, in one `io_submit`, and every sixteenth through the cache. Each run has a list of its tables' last keys | Together **83 → 74 µs,** on two trailing siblings, at an eighth of the size, in one run. That machine counts no eviction. Not measured apart, nor on the real machines |
+| A drop's host takes 512 bytes for each partition's returns, and not 4 KB | The allocator had 4% of the real host's core. Not measured afterwards |
+
+The replica that answered took 125 µs in that run, with a flat profile. So **half of the earlier cost is still missed.** Trailing replicas that do less were not built, since they would not help that one.
+
+The siblings of `tests/speed/transfer.py` share their files by hard links, and so their page cache too. Figures for trailing replicas from that script are too low.
+
+### A drop's host
+
+`tests/speed/drop_host.py`, on an idle 32-core AMD EPYC, in one run each, beside another cluster on other cores.
+
+| Load | Result |
+|---|---|
+| 60,000 claims/s from 199 other partitions, and no trades | **38 to 41% busy,** 6.3 to 6.8 µs a claim, 0.25 GB resident, nothing refused. The median second's p99 was 58 ms |
+| 8 partitions of 1.25 GB, 2,000 cold trades/s each, the drop, and then an export and a backup together | Both ended well, after 65 and 69 s. **The rest was lost:** a limit of 290 s ended the run during its final check, and the script prints only after that |
+
+With the trades' 21 to 25% that would be 62 to 66%, but only by addition. Before these changes the real machines were 77 to 94% busy, with about 10 for their network's tunnel, and a quarter of the claims were refused.
+
+A drop's larger log is the sequencers', and [was left as it is](outside-the-core.md).
 
 ## The warm trade
 
@@ -87,10 +114,10 @@ A checkpoint had compressed the sent log twice, once only to learn its length. T
 
 | Of a cold trade | Share | What would cut it |
 |---|---|---|
-| the kernel's reads | 18% | `O_DIRECT` saves two fifths, but must know when the store would fit the kernel's cache. Blocks of 4 KB save a sixth, for twice the index |
+| the kernel's reads | 12% | blocks of 4 KB save a sixth, for twice the index |
 | the cache | 16% | one buffer for a tag that is cached in part, as a pack has |
 | waking, and sending the results of two turns | 14% | |
-| searching and checking tables | 12% | searching a group's keys side by side; a list of each run's bounds |
+| searching and checking tables | 12% | searching a group's keys side by side |
 | checkpoints and the scrub | 10% | |
 | queueing a task and its load | 8% | |
 

@@ -20,6 +20,8 @@ At full size, with `--logs /dev/shm --seconds 62 --link-mb 300`, on a quiet mach
 `status` showed no refusal in any sample, taken every 5 s. The stale store was the one with which the run began, and the donors had few dead rows. The run was stopped before its final check, which takes minutes, so it has no p99.
 The proof was a fifth done after 17 s. Two earlier runs gave nothing: they outlasted a limit of 450 s, and the script printed only at its end.
 
+Two later runs served after 44.4 s on a disk, and 52.8 s in memory beside a drop. A time limit ended both in their final checks again, so the p99 at full size is still unknown. Allow the script ten minutes.
+
 ## Choices
 
 | Question | Choice | Why |

@@ -47,4 +47,4 @@ That script had 5 writes refused and its base after 86 s. Now none is refused, a
 It costs more merging meanwhile, and a fuller disk. Once the snapshot ends, writers can wait for a part of one merge. That was not timed on a large store.
 
 **What remains** is a disk that cannot hold the store twice beside the margin and that quarter, if most of its rows are overwritten during one base or last round. `CASE=fuller` shows it.
-A fix needs bases that are taken a few slots at a time, and has not been tried.
+[Bases in parts](../snapshots.md#the-base) remove that for a target that keeps up with the changes, which the one in `CASE=fuller` does not.

@@ -8,5 +8,7 @@
 
 **Test.** That story, unchanged, fails without the fix. Nobody else has tested the fix.
 
-**What is left.** A partition on which no replica serves still gives no snapshot. In `backlog_gives_no_export.py`, three replicas share a core under an overload, and an export waited 20 to 40 s for one. It gives up after a minute.
+**What that left.** A partition on which no replica served still gave no snapshot. In `backlog_gives_no_export.py`, three replicas share a core under an overload, and an export waited 20 to 40 s for one. It gives up after a minute.
 Dropping the need for a serving sibling was not tried. It would not be enough: a replica that is replaying refuses too, and a pause ends after 100 ms, which a large backlog outlasts.
+
+**Second fix.** [A snapshot no longer pauses](../snapshots.md), and its checkpoint is not starved of the processor. The script is clear.

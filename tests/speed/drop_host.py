@@ -94,6 +94,7 @@ def main() -> None:
     parser.add_argument("--players", type=int, default=25_000, help="of each partition")
     parser.add_argument("--items", type=int, default=200, help="of 250 B, for each player")
     parser.add_argument("--trades", type=int, default=2000, help="a second, for each partition")
+    parser.add_argument("--claims", type=int, default=60_000, help="a second")
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--copy", action="store_true", help="then export and back up, for as long")
     parser.add_argument("--perf", help="profiles each host into this file, with its zone added")
@@ -110,8 +111,10 @@ def main() -> None:
         os.sync()
         os.sched_setaffinity(0, CORES[3:])
         hosts = start(cluster, partitions)
-        load = f"--rate {partitions * options.trades} --drop-rate 60000 --drop-bots 0.3"
-        load += f" --drop-remote --warmup 15 --seconds {seconds * (1 + options.copy)}"
+        load = f"--rate {partitions * options.trades} --drop-rate {options.claims}"
+        load += (
+            f" --drop-bots 0.3 --drop-remote --warmup 15 --seconds {seconds * (1 + options.copy)}"
+        )
         load += f" --run {run_hosted_by_first(partitions)}"
         bench = cluster.bench(*load.split(), *more)
         began = time.monotonic()

@@ -61,10 +61,14 @@ class Cluster:
 
     def bench(self, *load: str) -> "subprocess.Popen[bytes]":
         """Returns once it is measuring."""
-        words = ["bench", "--json", "--sample-data", *ENDPOINT, *self.data, *load]
+        words = ["bench", "--json", "--sample-data", "--filled", *ENDPOINT, *self.data, *load]
         bench = self.spawn(REST, *words, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-        assert bench.stderr and any(line.startswith(b"measuring") for line in bench.stderr)
-        return bench
+        said = []
+        for line in bench.stderr or []:
+            if line.startswith(b"measuring"):
+                return bench
+            said.append(line.decode())
+        sys.exit("".join(said))
 
     def spawn(self, cores: object, *words: object, **options: Any) -> "subprocess.Popen[Any]":
         command = map(str, ["taskset", "-c", cores, self.program, *words])

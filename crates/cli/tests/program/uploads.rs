@@ -9,7 +9,6 @@ use std::{
 };
 
 use lockstep_client::api;
-use lockstep_model::{PartitionId, Zone};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -161,15 +160,25 @@ async fn a_damaged_base_never_replaces_a_sound_one() {
     site.expect(0, "backup --stop");
     let sound = files_in(&site.path("vault/pages"));
     site.expect(0, "backup --to vault");
-    for page in files_in(&site.path("vault/pages")).iter().filter(|it| !sound.contains(it)) {
-        fs::write(page, "rubbish").unwrap();
-    }
-    // A replica without siblings takes no further base.
-    ["rep-0-1", "rep-0-2"].iter().for_each(|name| site.signal(name, Signal::KILL));
+    // Every later base is damaged too, long before it is as old as the retention.
+    let (pages, (_running, stopped)) = (site.path("vault/pages"), std::sync::mpsc::channel::<()>());
+    let damage = move || {
+        for page in files_in(&pages).iter().filter(|it| !sound.contains(it)) {
+            _ = fs::File::options()
+                .write(true)
+                .truncate(true)
+                .open(page)
+                .map(|mut it| it.write(b"rubbish"));
+        }
+    };
+    damage();
+    std::thread::spawn(move || {
+        let pause = Duration::from_millis(5);
+        while stopped.recv_timeout(pause) == Err(std::sync::mpsc::RecvTimeoutError::Timeout) {
+            damage();
+        }
+    });
     let client = connect(&site).await;
-    while let Ok(snapshot) = client.snapshot(PartitionId(0), Zone(0)).await {
-        snapshot.close().await;
-    }
     // The command would wait for the damage to be mended.
     let running = client.config().await.unwrap().backup.unwrap();
     let backup = Some(api::BackupPlan { retention_s: 1, ..running });
