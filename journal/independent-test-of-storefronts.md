@@ -37,7 +37,7 @@ The faults were kills and pauses of zones, kills of partitions and of all nodes,
 **One move carried half of a large partition.** On a fleet, a few seconds of scans began a move of 40 slots, which was still copying four minutes later. A move may have 512 slots, but one of 200 partitions has only 82.
 So nothing was relieved before the end, and nothing stopped when the load did. A move now has about 256 MiB, or one slot. A unit test shows its size. No large partition was timed with it.
 
-**Relief can be late on a starved machine.** With calls of 6 ms that were refused in part, the first move began after 8, 8, 8, 10, 24, 29, 45 and 56 s, where the guide says half a minute for all of it.
+**Relief can be late on a starved machine.** With calls of several milliseconds that were refused in part, the first move began after 8, 8, 8, 10, 24, 29, 45 and 56 s, where the guide says half a minute for all of it.
 A replica that is 40 epochs behind for a moment starts its five seconds anew, as a source and as a target, and that happened to idle ones too. The callers also waited for their answers, so some seconds had no refusal.
 Letting an overload outlast such moments changed nothing in two runs each (8 and 8 s without, 10 and 24 s with), and was dropped.
 

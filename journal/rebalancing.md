@@ -38,4 +38,4 @@ Each move took up to 3 s, though it had few rows, probably waiting for checkpoin
 **Cost:** the fleet rig at 200 partitions (`fleet --thin 10`, one run each) gave a median and a p99 of 20.5 and 38.8 ms before, and 20.6 and 39.2 after, at 73 and 72 µs of CPU. The rig prices the 600 reports a second, but not the
 replica's sampling, which is a subtraction for each transaction, and a hash of one tag for every sixteenth.
 
-**Large partitions** were not measured. One copy goes at [about 25 MB/s, and at most 51](moves.md#with-real-processes), so 7 of 10 GB take 140 to 280 s.
+**Large partitions** were not measured. One copy goes at [about 25 MB/s, and at most 51](moves.md#with-real-processes), so 7 of 10 GB take 140 to 280 s. A move [now carries about 256 MiB](independent-test-of-storefronts.md#rebalancing), so that relief comes in steps.
