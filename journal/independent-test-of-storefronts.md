@@ -1,7 +1,7 @@
 # An independent test of watches, sent calls, the proxy, transfers and rebalancing
 
 A model that wrote none of these features made it, on real processes, on a machine with one to three times more work than cores. So it judges answers, and not speed.
-It found no lost write and no wrong answer. Its checks are now parts of [the promise check](../tests/promises), and each is seen to reject falsified records.
+It found no lost write and no wrong answer. Most of its checks are now parts of [the promise check](../tests/promises), which is seen to reject falsified records.
 
 The first runs used `a060f15b`, or a feature's build from just before it was merged. Those marked * used `f9b9c856` with the fix below. Seeds begin at 316000000, and fix neither faults nor timing.
 
@@ -30,7 +30,9 @@ The faults were kills and pauses of zones, kills of partitions and of all nodes,
 | a zone's replay from its siblings' memory* | 15 returns, each with a second fault within 0.7 s. 54,000 outcomes | held |
 | the older promises, and no false alarm over a loan* | storms, absent replicas and damaged disks. 129,000 outcomes | held |
 
-**Not tried:** tokens and TLS with any of the new features, watches over gRPC or through a client, chains of sends, a base that is taken in parts, and any store of real size.
+Two last runs on `1d4e691d` held too: one with skew, orders, watches, proxies and the Java client together, and one of the random faults with tokens and returning zones, which had 46,000 outcomes.
+
+**Not tried:** tokens and TLS with watches, sent calls or the proxy, watches over gRPC or through a client, chains of sends, a base that is taken in parts, and any store of real size.
 
 ## Rebalancing
 
