@@ -430,7 +430,18 @@ class Run:
     def export_once(self, rng):
         if export := self.cluster.export(self.folder):
             self.record["exports"].append(export)
-        self.stopping.wait(rng.uniform(2, 8))
+        self.stopping.wait(rng.uniform(*self.options.export_gap))
+
+    def epochs_by_id(self):
+        return {line["id"]: line["position"]["epoch"] for line in self.record["feed"]}
+
+    def finalise(self, rng):
+        """Once, if the cluster was founded by an earlier release."""
+        if not self.stopping.wait(rng.uniform(0.2, 0.5) * self.options.seconds):
+            command = ("upgrade", "finalise", self.cluster.endpoint())
+            wait_for(lambda: not self.cluster.command(*command, check=False).returncode, "finalise")
+            self.note("finalised")
+            self.stopping.wait()
 
     def restore(self, epoch, partitions, requests):
         copy = Cluster(self.cluster.program, self.folder / f"at-{epoch}", self.options.port + 100)
@@ -443,7 +454,7 @@ class Run:
             if self.options.traders:
                 switch(copy, "enable")
             client = Client(copy)
-            ran = {line["id"]: line["position"]["epoch"] for line in self.record["feed"]}
+            ran = self.epochs_by_id()
             nearest = sorted(requests, key=lambda r: abs(ran.get(r["id"], 0) - reached))[:100]
             wait_for(lambda: client.send({"keys": ["{w0}/coins"]}).get("position"), "a read")
             sample = nearest + random.sample(requests, min(500, len(requests)))
@@ -455,7 +466,7 @@ class Run:
             self.note("restored", reached, partitions)
         shutil.rmtree(copy.folder)
 
-    def import_elsewhere(self, epoch):
+    def import_elsewhere(self, epoch, requests):
         """Into a new cluster. The import is killed twice, and repeated once it has finished."""
         copy = Cluster(self.cluster.program, self.folder / "imported", self.options.port + 100)
         with contextlib.closing(copy):
@@ -469,6 +480,14 @@ class Run:
             copy.command(*command)
             copy.export_after_timers()
             copy.command(*command)
+            # A missing receipt lets its repeat run, which the rows then show.
+            client, ran = Client(copy), self.epochs_by_id()
+            chosen = [r for r in requests if not date_of(r) and r["id"] in ran]
+            chosen = sorted(chosen, key=lambda r: abs(ran[r["id"]] - epoch))[:300]
+            client.settle([r for r in chosen if ran[r["id"]] > epoch], look_up=True)
+            if early := [a for a in client.attempts if outcome_of(a)]:
+                self.record["incidents"].append(f"the export at {epoch} knew of {early[0]}")
+            client.settle([r for r in chosen if ran[r["id"]] <= epoch])
             imported = {"epoch": epoch, "attempts": []}
             self.record["restores"].append(copy.export_after_timers() | imported)
             self.note("imported", epoch)
@@ -494,6 +513,11 @@ class Run:
             text += f'peer = "127.0.0.1:{port + 1}"\n'
         cluster.folder.mkdir()
         (cluster.folder / "cluster.toml").write_text(text)
+        if options.founded_by:
+            with contextlib.closing(
+                Cluster(options.founded_by, cluster.folder, options.port)
+            ) as old:
+                old.up()
         cluster.up()
         self.deploy(cluster)
 
@@ -517,6 +541,7 @@ class Run:
             reader.send_signal(signal.SIGSTOP)
         steps = [self.resize_once, self.fail_once, self.export_once] + [client.step] * 16
         steps += [Browser(self).step] * 4 + [Watcher(self).step] * options.watchers
+        steps += [self.finalise] * bool(options.founded_by)
         if options.traders:
             traders = Traders(self)
             steps += [traders.step] * options.traders + [traders.disable_payments]
@@ -566,8 +591,9 @@ class Run:
         self.restore(None, None, client.with_ids)
         for line in rng.sample(record["feed"], options.restores):
             self.restore(line["position"]["epoch"], rng.choice([None, 1, 2, 3]), client.with_ids)
-        if options.restores and record["exports"][:-1]:
-            self.import_elsewhere(rng.choice(record["exports"][:-1])["epoch"])
+        exports = record["exports"][:-1] * (not options.founded_by)
+        for export in rng.sample(exports, min(options.restores, len(exports))):
+            self.import_elsewhere(export["epoch"], client.with_ids)
 
 
 def date_of(request):
@@ -933,6 +959,8 @@ def main():
         default=[],
         help="with --through: a client's `conform` command, to pay through a proxy and directly",
     )
+    parser.add_argument("--founded-by", help="the last release's program: upgrade under the load")
+    parser.add_argument("--export-gap", type=float, nargs=2, default=[2, 8], help="in seconds")
     parser.add_argument("--ttl", type=int, default=600, help="a dated id's window, in seconds")
     parser.add_argument("--restores", type=int, default=3, help="how many, to random epochs")
     parser.add_argument(
@@ -957,8 +985,8 @@ def main():
         except (TimeoutError, RuntimeError, subprocess.TimeoutExpired) as error:
             run.record["incidents"].append(str(error))
     for log in [*folder.glob("*.err"), *folder.glob("*/logs/*")]:
-        if "panicked" in log.read_text():
-            run.record["incidents"].append(f"a panic in {log}")
+        if alarm := re.search("panicked|took other row sets", log.read_text()):
+            run.record["incidents"].append(f"`{alarm[0]}` in {log}")
     (folder / "record.json").write_text(json.dumps(run.record))
     if passed := passes(run.record):
         shutil.rmtree(folder)

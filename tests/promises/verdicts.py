@@ -46,6 +46,7 @@ RANDOM = {
     "windows": ["-worlds", "mix,fee,chase,tally", "-faults", "storm,outage,majority", "-ttl", "2"],
     "packed": ["-worlds", "mix,fee,drop,market,tally", "-lanes", "2", "-partitions", "4", "-packed"],
     "transfers": ["-worlds", "mix,tally", "-faults", "transfer", "-seconds", "120", "-lanes", "1", "-partitions", "1", "-ballast", "200", "-bench", "--rate 100", "-settings", "cache_mb = 8,checkpoint_interval_s = 2"],
+    "returns": ["-worlds", "fee,drop,crowd,tally", "-faults", "return", "-lanes", "3", "-partitions", "4"],
     "doctor": ["-worlds", "mix,fee,tally", "-faults", "storm,majority", "-seconds", "30", "-doctor"],
 }
 # The rows that only some of those runs judge, by any finding.
