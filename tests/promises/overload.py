@@ -34,8 +34,11 @@ class Overload:
                 "timeout_ms": 2000,
             }
             answer = json.loads(ask(rng.choice(self.run.client.sequencers), "/v1/call", request)[0])
-            with self.lock:
-                self.answers[answer.get("reason", {}).get("code", answer["status"])] += 1
+            self.count(answer.get("reason", {}).get("code", answer["status"]))
+
+    def count(self, *words):
+        with self.lock:
+            self.answers.update(words)
 
     def choose_tags(self, rng):
         """A replica serves a read of bounded age only from its own partition."""
@@ -60,11 +63,15 @@ class Overload:
             self.choose_tags(rng)
         for address in self.run.client.sequencers:
             status = json.loads(ask(address, "/v1/status", patience=0.3)[0])
+            self.count(*(note[-60:] for note in status.get("notes", []) if "keeps its" in note))
             if any(note.startswith("rebalancing") for note in status.get("notes", [])):
                 for move in {(it["source"], it["target"]) for it in status["moves"]}:
                     if move not in self.moves:
                         self.moves.append(move)
                         self.run.note("moved back" if move[::-1] in self.moves else "relief", *move)
+        for name, address in self.cluster.addresses("rep").items():
+            if not json.loads(ask(address, "/v1/status", patience=0.3)[0]).get("serving", True):
+                self.count(f"{name} is not serving")
         if time.monotonic() > self.told + 10:
             with self.lock:
                 answers, self.answers, self.told = self.answers, Counter(), time.monotonic()

@@ -52,9 +52,11 @@ RANDOM = {
 # The rows that only some of those runs judge, by any finding.
 BY_FAULT = {"clocks": ["G17"], "folders": ["G18", "G19"], "lanes": ["G18", "G19"], "vouched": ["G18", "G19"]}
 # The runs of resizes.py, and the rows that each of its judgements stands for.
-RESIZES = {"slots": [], "relaned": ["--lane-changes", "1", "--partitions", "3"]}
+RESIZES = {"slots": [], "relaned": ["--lane-changes", "1", "--partitions", "3"],
+           "storefront": ["--through", "proxies", "--watchers", "4", "--traders", "6", "--rate", "100", "--rest", "10", "--restores", "1"],
+           "relieved": ["--overload", "45", "--partitions", "4", "--rest", "1e6", "--faults", "calm,calm,calm,kill", "--rate", "50", "--seconds", "100", "--restores", "1"]}
 RESIZE_ROWS = {"service": "N7 N1", "restores": "N2", "restored ids": "N3", "outcomes": "N6 N8", "ids": "N6 G7", "reads": "N8 N6", "order": "N8", "saved": "G20", "refused": "G6",
-               "timers": "N9 N10", "feed": "N17", "exports": "N18 N6 N9", "time": "N19", "bounded reads": "G29"}
+               "timers": "N9 N10", "feed": "N17", "exports": "N18 N6 N9", "time": "N19", "bounded reads": "G29", "watches": "G30", "sent calls": "N62"}
 # The groups of directed.py with their cores, the longest first.
 DIRECTED = {"recovery": 4, "fairness": 4, "absence": 2, "outage": 1, "lifetime": 2, "operations": 2, "repeats": 2, "remedies": 2, "versions": 2, "touched": 1,
             "drills": 2, "rejoins": 1, "revivals": 1, "shelved": 3, "drops": 3, "stops": 1, "eras": 1, "deadlines": 1, "backups": 1,
@@ -153,7 +155,8 @@ def read_resizes(name, output):
     if not re.search(r"^(every promise held, and (\d+) of \2 |FAILED)", output, re.M):
         unfinished.append(name)
     else:
-        for row in " ".join([*RESIZE_ROWS.values(), *own_rows]).split():
+        judged = [rows for judgement, rows in RESIZE_ROWS.items() if name.startswith("storefront") or judgement not in ("watches", "sent calls")]
+        for row in " ".join([*judged, *own_rows]).split():
             results[row]["held"].append(name)
     for judgement in findings:
         first, *others = RESIZE_ROWS[judgement].split()
