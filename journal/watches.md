@@ -65,3 +65,5 @@ What is left is the calls: about ten rounds a second for each reader, to every p
 
 - **That a cold copy's rows stay until it is tried again.** In seed 315000025 a cache of 321 bytes lost them every time, and the watch never began. A copy that is cold twice now pins its tag.
 - **That a copy's wait can count from its arrival.** Copies stand in line, so each batch of 256 cold ones then rested for an eighth of that, and 50,000 took 12 s to open. They now take 0.6 s.
+- **That a pin may give way when the cache is overfull.** In a draw of seed 120002900 the copy's own rows overfilled a cache of 1,813 bytes, so each load was dropped before the next try.
+  An overfull cache now keeps the tag that has been pinned longest. Keeping all of them would let 256 copies of each call hold 8 MiB each.

@@ -41,9 +41,10 @@ impl Scheduler {
         let cache = &mut self.performer.state.cache;
         cache.ceded_bytes = self.performer.exchange.overdraft_bytes();
         let is_overfull = cache.excess_bytes() > 2 * self.memory.load_bytes;
+        let is_being_copied = self.past.pins(is_overfull);
         let pin_of = |tag: &[u8]| match is_overfull && !self.gathering.needs(tag) {
+            _ if is_being_copied(tag) => Pin::Prefixes { finished: 0 },
             true => Pin::Nothing,
-            false if self.past.pins(tag) => Pin::Prefixes { finished: 0 },
             false => self.locks.pin_of(tag),
         };
         let moving = Vec::from_iter(self.move_tasks.next_keys());

@@ -170,7 +170,8 @@ impl Watches {
         let read = scheduler.read(&rows, epochs, Allowance::FULL, &mut self.view);
         if wanted.loads > 0 {
             let is_cold = matches!(read, Err(Miss::Cold(_)));
-            scheduler.pin_tap(wanted.tap, is_cold.then(|| context.now + 2 * MAX_RETRY));
+            scheduler
+                .pin_tap(wanted.tap, is_cold.then(|| context.now..context.now + 2 * MAX_RETRY));
         }
         match read {
             Ok(epoch) => Ok(Some(epoch)),

@@ -37,8 +37,13 @@ pub struct Market {
 
 impl Market {
     pub fn open() -> Market {
+        Market::open_with(|_| {})
+    }
+
+    pub fn open_with(change: impl FnOnce(&mut Scenario)) -> Market {
         let mut scenario = Scenario::calm(1, Topology { lanes: 2, partitions: 2 });
         scenario.request_gap_us = 100 * SECOND;
+        change(&mut scenario);
         let mut world = World::new(scenario);
         world.demand_serving();
         let [offers, wallets] = [SHOP, WALLETS].map(|it| world.tag_on(it, "market"));

@@ -157,3 +157,20 @@ fn one_tokens_watches_of_a_busy_key_fall_behind_alone() {
     assert_eq!(market.updates(modest).iter().filter(|it| !it.1).count(), 20);
     market.world.demand_watches();
 }
+
+#[test]
+fn watches_begin_though_the_rows_of_each_overfill_the_cache() {
+    let mut market = Market::open_with(|scenario| {
+        let memory = &mut scenario.settings.memory;
+        (memory.cache_bytes, memory.load_bytes) = (2000, 5000);
+    });
+    let tags = ["ann", "bob", "eve"].map(|name| market.world.tag_on(SHOP, name));
+    for key in tags.iter().flat_map(|tag| (0..20).map(move |row| format!("{tag}{row}"))) {
+        market.write(Mutation::Put(key.into(), vec![1; 3000].into()));
+    }
+    market.world.run_for(5 * SECOND);
+    let call = market.world.open_watch_call(GAME, REPLICA);
+    let ids = tags.map(|tag| market.world.add_watch(call, tag));
+    market.world.run_for(3 * SECOND);
+    assert_eq!(ids.map(|id| market.world.watch_call(call).watches[&id].rows.len()), [20; 3]);
+}

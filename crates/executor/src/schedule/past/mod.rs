@@ -80,8 +80,8 @@ impl Past {
         self.taps.note_merged(key, epoch);
     }
 
-    pub(super) fn pins(&self, tag: &[u8]) -> bool {
-        self.taps.pins(tag)
+    pub(super) fn pins(&self, is_overfull: bool) -> impl Fn(&[u8]) -> bool {
+        self.taps.pins(is_overfull)
     }
 
     fn forget_before(&mut self, epoch: Epoch) {

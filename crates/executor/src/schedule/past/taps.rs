@@ -8,6 +8,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -43,8 +44,8 @@ pub struct Taps {
     max_bytes: usize,
     /// The rows of earlier epochs may lack deposits, or hold later ones.
     pub(super) horizon: Epoch,
-    /// The tags that the cache keeps for copies, by their fingerprints, and until when.
-    pinned: BTreeMap<u64, Time>,
+    /// The tags that the cache keeps for copies, by their fingerprints.
+    pinned: BTreeMap<u64, Range<Time>>,
     encoded: Vec<u8>,
 }
 
@@ -87,8 +88,13 @@ impl Taps {
         self.all.is_empty()
     }
 
-    pub(super) fn pins(&self, tag: &[u8]) -> bool {
-        !self.pinned.is_empty() && self.pinned.contains_key(&fingerprint(tag))
+    /// Tells the pinned tags. An overfull cache keeps only the oldest: then memory is bounded, and copies still end one by one.
+    pub(super) fn pins(&self, is_overfull: bool) -> impl Fn(&[u8]) -> bool {
+        let oldest = is_overfull.then(|| self.pinned.iter().min_by_key(|it| it.1.start)).flatten();
+        move |tag| match oldest {
+            Some((&oldest, _)) => fingerprint(tag) == oldest,
+            None => !self.pinned.is_empty() && self.pinned.contains_key(&fingerprint(tag)),
+        }
     }
 
     pub(super) fn note(&mut self, epoch: Epoch, writes: &[RowWrite]) {
@@ -233,15 +239,15 @@ impl Scheduler {
         &self.past.taps.all[id.0 as usize].prefix
     }
 
-    /// Has the cache keep a tap's rows until then, or no longer. A copy that needs several loads could otherwise lose the first
+    /// Has the cache keep a tap's rows for this time, or no longer. A copy that needs several loads could otherwise lose the first
     /// before the last has come.
-    pub fn pin_tap(&mut self, id: TapId, until: Option<Time>) {
+    pub fn pin_tap(&mut self, id: TapId, time: Option<Range<Time>>) {
         let (tag, pinned) =
             (fingerprint(tag_of(self.tapped_prefix(id))), &mut self.past.taps.pinned);
-        match until {
-            Some(until) => pinned.insert(tag, until),
-            None => pinned.remove(&tag),
-        };
+        match time {
+            Some(time) => pinned.entry(tag).or_insert(time.clone()).end = time.end,
+            None => _ = pinned.remove(&tag),
+        }
     }
 
     /// The first epoch from whose rows the tap can go on. `None` while it is lost.
@@ -263,7 +269,7 @@ impl Scheduler {
         mut take: impl FnMut(TapId, Tapped),
     ) -> Option<Time> {
         let taps = &mut self.past.taps;
-        taps.pinned.retain(|_, until| now < *until);
+        taps.pinned.retain(|_, time| now < time.end);
         while let Some(&(due, id)) = taps.held.first()
             && due <= now
         {
