@@ -97,10 +97,17 @@ On real processes, with four cores of a very busy machine where the script asks 
 
 **Cost.** The claims of one round that have buyers on that partition wait together: for the rest of a trade, or in an outage for up to 300 ms.
 
+**Trailing replicas undid this.** While the active replica held its preview back, the gateway asked the other two. They were 60 to 90 ms behind, had not admitted the trade, and answered. So the claim was ordered behind the trade.
+The story still passed with its one seed, and failed with 4 of seeds 1 to 9. In traces, three of those had this cause. The fourth was a random buyer who traded with the paused partition while claiming, which remains.
+
+A request for previews now names the gateway's newest epoch, and a replica answers once it has admitted that. An active one may be two epochs short, so that a calm drop waits no longer.
+With the same load, the drop then went on in 59 of seeds 0 to 59, all but that fourth. The story now tries several seeds, and its other buyers stop trading before the pause.
+A wrong guess was that the paused partition's active replica had left a preview or a loan unsent.
+
 ### What remains
 
 - **A buyer who trades and claims within a few hops of each other can still stop the drop.** If the trade is ordered between the claim's preview and the claim, only the stopped partition can work out the wallet.
-  `known_issue_h11_a_drop_passes_a_paused_buyer_who_trades_and_claims_at_once` shows it. That is the likely cause of the stalls in the table, which were not traced.
+  `known_issue_h11_a_drop_passes_a_paused_buyer_who_trades_and_claims_at_once` shows it, and `known_issue_h11_a_drop_passes_a_buyer_who_claims_while…` does for a healthy partition's buyer. That is the likely cause of the stalls in the table, which were not traced.
 - So can a claim without a preview: one with a prefix, over 16 keys or a row of over 1 KiB, one from a drop's first moment, or any while slots move. A repeat that closely follows its first copy gets no proxy loan either.
 - The previews are in the memory of the partition's lane, so they do not help if that whole lane stops.
 

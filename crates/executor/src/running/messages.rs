@@ -151,9 +151,9 @@ impl Running {
                     self.recon_queries.push_back((from, context.now, recon_query));
                 }
             }
-            Relayed::WantPreview { ticket, wanted } => {
+            Relayed::WantPreview { ticket, head, wanted } => {
                 if self.subscription.is_current(self.admitted(), context.now) {
-                    self.previews.want(from, ticket, wanted, context.now);
+                    self.previews.want(from, ticket, head, wanted, context.now);
                 }
             }
             Relayed::ProxyLoans { home, loans } => {

@@ -22,6 +22,8 @@ const MAX_VALUE_BYTES: usize = 1 << 10;
 const MAX_PREVIEW_BYTES: usize = 256 << 10;
 /// Of all the requests for previews that wait. No budget counts them.
 const MAX_WAITING_BYTES: usize = 1 << 20;
+/// An active replica answers while the gateway's newest epochs are on their way to it, so that they cost a claim no time.
+const MAX_ACTIVE_LAG_EPOCHS: u64 = 2;
 
 #[derive(Default)]
 pub struct Previews {
@@ -34,6 +36,8 @@ struct Wanted {
     by: NodeId,
     ticket: u64,
     came: Time,
+    /// The newest epoch that the gateway knew.
+    head: Epoch,
     /// The last epoch that had been admitted when it was first looked at. It waits for no task of a later one.
     after: Option<Epoch>,
     /// A run of the [`WantedPreview`]s that have yet to be read.
@@ -41,9 +45,9 @@ struct Wanted {
 }
 
 impl Previews {
-    pub fn want(&mut self, by: NodeId, ticket: u64, left: Bytes, came: Time) {
+    pub fn want(&mut self, by: NodeId, ticket: u64, head: Epoch, left: Bytes, came: Time) {
         if self.wanted.iter().map(|it| it.left.len()).sum::<usize>() < MAX_WAITING_BYTES {
-            self.wanted.push_back(Wanted { by, ticket, came, after: None, left });
+            self.wanted.push_back(Wanted { by, ticket, came, head, after: None, left });
         }
     }
 
@@ -62,6 +66,12 @@ impl Running {
     pub(super) fn give_previews(&mut self, context: &mut Context) {
         for mut wanted in std::mem::take(&mut self.previews.wanted) {
             if context.now - wanted.came > context.tuning.contention.max_preview_wait {
+                continue;
+            }
+            // Old rows would let a claim pass a trade that a sibling, which has admitted it, is waiting for.
+            let slack = if self.is_active(context.now) { MAX_ACTIVE_LAG_EPOCHS } else { 0 };
+            if self.admitted() < wanted.head.back(slack) {
+                self.previews.wanted.push_back(wanted);
                 continue;
             }
             let after = *wanted.after.get_or_insert(self.admitted());

@@ -489,6 +489,8 @@ pub enum Relayed {
     /// From a gateway: a run of [`preview::WantedPreview`].
     WantPreview {
         ticket: u64,
+        /// The newest epoch that the gateway knows.
+        head: Epoch,
         wanted: Bytes,
     },
     /// A part of the reply. The replica's dispatcher keeps the preview, and passes on the ticket, which comes with the last part.

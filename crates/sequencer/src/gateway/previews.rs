@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Event, NodeId, PartitionId, Time, Zone,
+    Epoch, Event, NodeId, PartitionId, Time, Zone,
     codec::{self, Raw},
     message::{Class, Message, Relayed, preview::Lendable},
     txn::{AccessKind, Outline},
@@ -66,11 +66,17 @@ impl Previews {
 }
 
 impl Round {
-    fn ask(&self, is_asked: impl Fn(PartitionId, Zone) -> bool, context: &mut Context) {
+    fn ask(
+        &self,
+        head: Epoch,
+        is_asked: impl Fn(PartitionId, Zone) -> bool,
+        context: &mut Context,
+    ) {
         for (&home, wanted) in &self.wanted {
             for via in Zone::ALL.into_iter().filter(|&zone| is_asked(home, zone)) {
                 let (from, to) = (context.me, NodeId::Replica(home, via));
-                let body = Relayed::WantPreview { ticket: self.ticket, wanted: wanted.clone() };
+                let body =
+                    Relayed::WantPreview { ticket: self.ticket, head, wanted: wanted.clone() };
                 context.send(from, Message::Relay { from, to, via, body: Box::new(body) });
             }
         }
@@ -79,7 +85,7 @@ impl Round {
 
 impl Gateway {
     /// Takes the claims out of `ready` and begins their round.
-    pub(super) fn hold_claims(&mut self, context: &mut Context) {
+    pub(super) fn hold_claims(&mut self, head: Epoch, context: &mut Context) {
         // A held claim waits for the next tick. With very long epochs, its previews would be gone before it was ordered.
         let is_too_slow = 3 * context.tuning.path.tick > context.tuning.contention.max_preview_wait;
         if is_too_slow || self.contention.sets().is_empty() {
@@ -115,6 +121,7 @@ impl Gateway {
             context.placement.clone(),
         );
         round.ask(
+            head,
             |home, zone| {
                 has_asked_all
                     || zone == leaders[placement.dispatcher_of(home).index()]
@@ -168,7 +175,7 @@ impl Gateway {
     }
 
     /// Puts the claims that need wait no longer at the front of `ready`.
-    pub(super) fn release_claims(&mut self, context: &mut Context) {
+    pub(super) fn release_claims(&mut self, head: Epoch, context: &mut Context) {
         let mut released = Vec::new();
         let (now, trip, heard) = (context.now, contention::trip(context), &self.previews.heard);
         let is_silent = |home: &PartitionId| heard.get(home).is_none_or(|&at| now - at > 2 * trip);
@@ -183,7 +190,7 @@ impl Gateway {
                 context.counters.add(Event::PreviewMissed, std::mem::take(&mut round.wanted).len());
             } else if is_late && !round.has_asked_all {
                 round.has_asked_all = true;
-                round.ask(|_, _| true, context);
+                round.ask(head, |_, _| true, context);
             }
             released.extend(round.held.extract_if(.., |&mut handle| {
                 let partitions =

@@ -35,11 +35,17 @@ fn with_cold_rows(mut scenario: Scenario) -> Scenario {
     scenario
 }
 
+fn player(number: u32) -> String {
+    format!("{{player{number}}}")
+}
+
 struct Sale {
     world: World,
     random: fastrand::Rng,
     drop: String,
     bots: u32,
+    /// Trades are among as many players as claims are, from this one on.
+    first_trader: u32,
     open: Vec<(SubmissionId, Micros)>,
     uncommitted: Vec<Answer>,
     longest_wait_us: Micros,
@@ -53,8 +59,9 @@ impl Sale {
         // The timers need this long to measure the distance.
         world.run_for(2 * SECOND);
         let (random, drop) = (fastrand::Rng::with_seed(seed), world.tag_on(HOST, "drop"));
-        let (open, uncommitted, longest_wait_us) = Default::default();
-        let mut sale = Sale { world, random, drop, bots, open, uncommitted, longest_wait_us };
+        let (first_trader, open, uncommitted, longest_wait_us) = Default::default();
+        let mut sale =
+            Sale { world, random, drop, bots, first_trader, open, uncommitted, longest_wait_us };
         sale.run(1500 * MS);
         sale
     }
@@ -66,14 +73,15 @@ impl Sale {
                 let buyer = self.player(among);
                 self.trade(buyer, self.drop.clone());
             }
-            let [buyer, seller] = [(); 2].map(|()| self.player(PLAYERS));
+            let [buyer, seller] =
+                [(); 2].map(|()| player(self.first_trader + self.random.u32(..PLAYERS)));
             self.trade(buyer, seller);
             self.wait_a_millisecond();
         }
     }
 
     fn player(&mut self, among: u32) -> String {
-        format!("{{player{}}}", self.random.u32(..among))
+        player(self.random.u32(..among))
     }
 
     fn trade(&mut self, buyer: String, seller: String) {
@@ -215,15 +223,41 @@ fn a_drop_serves_other_buyers_beside_a_paused_partition() {
     assert!(unserved < 1500, "the drop has stopped: {unserved} requests are unserved");
 }
 
-/// The buyer's own partition is healthy, but an earlier trade holds the wallet.
+/// The buyer's own partition is healthy, but an earlier trade holds the wallet. Its trailing replicas have yet to see that.
 #[test]
 fn a_drop_passes_a_buyer_who_has_just_traded_with_a_paused_partition() {
+    for seed in seeds() {
+        let mut sale = Sale::open(scenario(seed, MS), 50);
+        // No other buyer trades from here on, since one who did so while claiming would be the next story's.
+        sale.first_trader = PLAYERS;
+        sale.run(100 * MS);
+        let [buyer, seller] = [PartitionId(2), BUYERS].map(|it| sale.world.tag_on(it, "trader"));
+        pause_buyers(&mut sale);
+        sale.trade(seller, buyer.clone());
+        sale.run(20 * MS);
+        sale.trade(buyer, sale.drop.clone());
+        sale.run(880 * MS);
+        let unserved = sale.open.len() + sale.uncommitted.len();
+        assert!(
+            unserved < 1500,
+            "seed {seed}: the drop has stopped: {unserved} requests are unserved"
+        );
+    }
+}
+
+/// The buyer's own partition is healthy, but the trade is ordered between the claim's preview and the claim.
+#[test]
+#[should_panic = "the drop has stopped"]
+fn known_issue_h11_a_drop_passes_a_buyer_who_claims_while_trading_with_a_paused_partition() {
     let mut sale = Sale::open(scenario(1, MS), 50);
-    let [buyer, seller] = [PartitionId(2), BUYERS].map(|it| sale.world.tag_on(it, "trader"));
     pause_buyers(&mut sale);
-    sale.trade(seller, buyer.clone());
-    sale.run(20 * MS);
-    sale.trade(buyer, sale.drop.clone());
+    for number in 0..20 {
+        let [buyer, seller] =
+            [PartitionId(2), BUYERS].map(|it| sale.world.tag_on(it, &format!("trader{number}")));
+        sale.trade(buyer.clone(), sale.drop.clone());
+        sale.trade(seller, buyer);
+        sale.run(MS);
+    }
     sale.run(880 * MS);
     let unserved = sale.open.len() + sale.uncommitted.len();
     assert!(unserved < 1500, "the drop has stopped: {unserved} requests are unserved");
