@@ -495,7 +495,13 @@ impl World {
         let first = self.machine(node).rot.is_none()
             && self.machines.iter().all(|machine| machine.rot.is_none_or(|it| it == Rot::Flipped));
         let disk = &self.machine(node).state_disk;
-        if first && (0..self.scenario.tags).any(|tag| disk.rot(&blind_key(tag))) {
+        if first && let Some(tag) = (0..self.scenario.tags).find(|&tag| disk.rot(&blind_key(tag))) {
+            // A replay makes the row's later loans again, and reports their digests though it need not send them.
+            let disk = StateDisk::holding(disk.state().rows.clone());
+            if let Ok(Some(stored)) = lockstep_executor::stored_watermark(&*disk) {
+                let is_later = |&(of, epoch): &_| of == tag && !stored.covers(epoch);
+                self.has_lent_rot |= self.blind_loans.iter().any(is_later);
+            }
             let machine = self.machine_mut(node);
             (machine.rot, machine.damage) = (Some(Rot::Planted), Some(Damage::Hidden));
             // A restart empties the cache, which may still hold the right value.

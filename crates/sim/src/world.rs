@@ -46,6 +46,8 @@ pub struct World {
     pub(crate) wall_clocks: crate::wall_clock::WallClocks,
     /// Whether a replica may have lent a rotten row, so that its loan differs from its siblings'.
     pub(crate) has_lent_rot: bool,
+    /// The tag and the epoch of each loan of a blind row.
+    pub(crate) blind_loans: std::collections::BTreeSet<(u64, Epoch)>,
     /// Until then, replicas may differ from the serial run because of a wrong loan.
     pub(crate) tainted_until: Micros,
     /// The fingerprint of every other loan, and with `false` of every return: without a page's ended
@@ -197,6 +199,7 @@ impl World {
             healed: false,
             wall_clocks: Default::default(),
             has_lent_rot: false,
+            blind_loans: Default::default(),
             tainted_until: 0,
             row_sets: Default::default(),
             released_bytes: Default::default(),
