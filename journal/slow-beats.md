@@ -52,7 +52,7 @@ None of these was committed.
 
 In each of these the leaders are busy all the time, partly with probes and lists of stuck locks, once the backlog passes 200 ms.
 
-With these changes, none of the story's 23 pauses holds up a trade that only shares a beat, where some did before. The cause was not traced, and a beat's host can still pause, so H11 stands as it is.
+A beat's host can still pause and hold up trades that only share the beat, so H11 stands as it is. For a moment none of the story's 23 pauses showed that, which was only the draw.
 
 ## What a claim waits for
 

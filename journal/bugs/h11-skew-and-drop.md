@@ -100,8 +100,9 @@ On real processes, with four cores of a very busy machine where the script asks 
 **Trailing replicas undid this.** While the active replica held its preview back, the gateway asked the other two. They were 60 to 90 ms behind, had not admitted the trade, and answered. So the claim was ordered behind the trade.
 The story still passed with its one seed, and failed with 4 of seeds 1 to 9. In traces, three of those had this cause. The fourth was a random buyer who traded with the paused partition while claiming, which remains.
 
-A request for previews now names the gateway's newest epoch, and a replica answers once it has admitted that. An active one may be two epochs short, so that a calm drop waits no longer.
-With the same load, the drop then went on in 59 of seeds 0 to 59, all but that fourth. The story now tries several seeds, and its other buyers stop trading before the pause.
+A request for previews now names the gateway's newest epoch, and a replica answers once it has admitted that. The leader's replica may be two epochs short, so that a calm drop waits no longer.
+At first any active replica might, and with the same load the drop went on in 59 of seeds 0 to 59, all but that fourth. But one that a hedge had just made active could still miss the trade.
+The story now tries several seeds, with ten such buyers in each, and its other buyers stop trading before the pause. Without the wait it fails with each of seeds 0 to 5.
 A wrong guess was that the paused partition's active replica had left a preview or a loan unsent.
 
 ### What remains

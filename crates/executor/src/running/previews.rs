@@ -22,8 +22,6 @@ const MAX_VALUE_BYTES: usize = 1 << 10;
 const MAX_PREVIEW_BYTES: usize = 256 << 10;
 /// Of all the requests for previews that wait. No budget counts them.
 const MAX_WAITING_BYTES: usize = 1 << 20;
-/// An active replica answers while the gateway's newest epochs are on their way to it, so that they cost a claim no time.
-const MAX_ACTIVE_LAG_EPOCHS: u64 = 2;
 
 #[derive(Default)]
 pub struct Previews {
@@ -36,7 +34,7 @@ struct Wanted {
     by: NodeId,
     ticket: u64,
     came: Time,
-    /// The newest epoch that the gateway knew.
+    /// The epoch to admit first.
     head: Epoch,
     /// The last epoch that had been admitted when it was first looked at. It waits for no task of a later one.
     after: Option<Epoch>,
@@ -69,8 +67,7 @@ impl Running {
                 continue;
             }
             // Old rows would let a claim pass a trade that a sibling, which has admitted it, is waiting for.
-            let slack = if self.is_active(context.now) { MAX_ACTIVE_LAG_EPOCHS } else { 0 };
-            if self.admitted() < wanted.head.back(slack) {
+            if self.admitted() < wanted.head {
                 self.previews.wanted.push_back(wanted);
                 continue;
             }

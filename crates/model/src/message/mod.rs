@@ -489,7 +489,7 @@ pub enum Relayed {
     /// From a gateway: a run of [`preview::WantedPreview`].
     WantPreview {
         ticket: u64,
-        /// The newest epoch that the gateway knows.
+        /// The epoch to admit first: about the newest that the gateway knows.
         head: Epoch,
         wanted: Bytes,
     },

@@ -47,6 +47,8 @@ struct Round {
 
 /// One round in this many asks all replicas at once, to find the quickest.
 const RACE_ONE_IN: u64 = 64;
+/// A leader's replica may answer without so many of the gateway's newest epochs, so that they cost a calm drop no time.
+const EPOCHS_ON_THEIR_WAY: u64 = 2;
 
 impl Previews {
     pub fn is_empty(&self) -> bool {
@@ -66,14 +68,11 @@ impl Previews {
 }
 
 impl Round {
-    fn ask(
-        &self,
-        head: Epoch,
-        is_asked: impl Fn(PartitionId, Zone) -> bool,
-        context: &mut Context,
-    ) {
+    /// `head_for` gives the epoch that a replica must admit first, if it is to be asked.
+    fn ask(&self, head_for: impl Fn(PartitionId, Zone) -> Option<Epoch>, context: &mut Context) {
         for (&home, wanted) in &self.wanted {
-            for via in Zone::ALL.into_iter().filter(|&zone| is_asked(home, zone)) {
+            for via in Zone::ALL {
+                let Some(head) = head_for(home, via) else { continue };
                 let (from, to) = (context.me, NodeId::Replica(home, via));
                 let body =
                     Relayed::WantPreview { ticket: self.ticket, head, wanted: wanted.clone() };
@@ -121,11 +120,11 @@ impl Gateway {
             context.placement.clone(),
         );
         round.ask(
-            head,
             |home, zone| {
-                has_asked_all
-                    || zone == leaders[placement.dispatcher_of(home).index()]
-                    || quickest.get(&home).is_none_or(|&it| it == zone)
+                if zone == leaders[placement.dispatcher_of(home).index()] {
+                    return Some(head.back(EPOCHS_ON_THEIR_WAY));
+                }
+                (has_asked_all || quickest.get(&home).is_none_or(|&it| it == zone)).then_some(head)
             },
             context,
         );
@@ -190,7 +189,7 @@ impl Gateway {
                 context.counters.add(Event::PreviewMissed, std::mem::take(&mut round.wanted).len());
             } else if is_late && !round.has_asked_all {
                 round.has_asked_all = true;
-                round.ask(head, |_, _| true, context);
+                round.ask(|_, _| Some(head), context);
             }
             released.extend(round.held.extract_if(.., |&mut handle| {
                 let partitions =

@@ -4,7 +4,7 @@
 //! can be back. So a wait that other loads shrug off can cause the next one, until claims are refused.
 //! Each run demands that every request commits, and that all the host's replicas are level afterwards.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use enum_map::EnumMap;
 use lockstep_model::{
@@ -231,12 +231,23 @@ fn a_drop_passes_a_buyer_who_has_just_traded_with_a_paused_partition() {
         // No other buyer trades from here on, since one who did so while claiming would be the next story's.
         sale.first_trader = PLAYERS;
         sale.run(100 * MS);
-        let [buyer, seller] = [PartitionId(2), BUYERS].map(|it| sale.world.tag_on(it, "trader"));
         pause_buyers(&mut sale);
-        sale.trade(seller, buyer.clone());
-        sale.run(20 * MS);
-        sale.trade(buyer, sale.drop.clone());
-        sale.run(880 * MS);
+        // They come at different moments between two batches of the trailing replicas. Each claims 20 ms after its trade.
+        let mut buyers = VecDeque::new();
+        for step in 0..14 {
+            if step < 10 {
+                let homes = [PartitionId(2 + step % 7), BUYERS];
+                let [buyer, seller] =
+                    homes.map(|it| sale.world.tag_on(it, &format!("trader{step}")));
+                sale.trade(seller, buyer.clone());
+                buyers.push_back(buyer);
+            }
+            if step >= 4 {
+                sale.trade(buyers.pop_front().unwrap(), sale.drop.clone());
+            }
+            sale.run(5 * MS);
+        }
+        sale.run(830 * MS);
         let unserved = sale.open.len() + sale.uncommitted.len();
         assert!(
             unserved < 1500,
