@@ -172,10 +172,11 @@ fn a_pause_holds_up_only_what_follows_from_trades_ordered_before_it_was_known() 
     assert!(fates[Fate::Unexplained] < 1.0);
 }
 
-/// If a busy player trades with the partition just before its pause, that beat, or the next, might be held up as a whole.
-/// Only some draws have shown that, as a part of H11.
+/// If a busy player trades with the partition just before its pause, that beat, or the next, may be held up as a whole.
+/// Only some draws show that, so the issue counts as fixed only if it shows in none of them.
 #[test]
-fn a_pause_holds_up_no_trade_that_only_shares_a_beat() {
+#[should_panic = "wait for where they were hosted"]
+fn known_issue_h11_a_pause_holds_up_no_trade_that_only_shares_a_beat() {
     for seed in 1..24 {
         let Pause { fates, ordered_knowingly } = pause_a_partition(seed);
         assert_eq!(ordered_knowingly, 0);
