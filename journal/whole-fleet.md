@@ -25,3 +25,5 @@ This was `a060f15b`, once: 40M players, 400,000 trades/s for 200 s, and the drop
 - The sequencers' `status` showed 61,800 claims a second on the key, and we first took that for success. Only the generator's report showed the refusals.
 
 On the same machines, with 4M players and a floor of 297 ms at p99, 2M trades/s had a median of 156 ms, and 6.7% were refused. A trade then cost 53 µs.
+
+A second visit to thirty machines asks which of eleven changes to the tick's fixed work gain anything there. One machine's messages cost too little to tell.
