@@ -18,6 +18,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the kits, and what operators see](kits-and-operators.md) | a compiler transform; a Rust kit without `std`; metrics by procedure; the console's history |
 | [the trial of 0.2](trial-of-0.2.md) | a new operator's trial, from the documents alone |
 | [full fleet](full-fleet.md) | 10 GB on machines of one core, and then 600 of them |
+| [whole fleet](whole-fleet.md) | 500 machines, through to a complete check |
 | [a quicker build](quick-build.md) | RocksDB in a program of its own, and no profile in the repository |
 | [where the time goes](where-the-time-goes.md) | each stage and machine at Kestrel's peak, beside its limit |
 | [packed replicas](packed-replicas.md) | many replicas in one process, on as few threads as keep up |

@@ -347,3 +347,39 @@ The last release, `a27f4ec4`, ran afterwards on the same machines.
 | after a power cut of all, waits are normal this long after the restart. Trades fail for the first 6 s | 8, 9, 10 s | | 15 s |
 
 Capacity is limited by the one thread of each lane's leader. [The journal](thirty-machines.md) has more.
+
+## Thirty machines on `307a79af`
+
+This is `307a79af`, a preview, in turn with `fcd08019`, both without a compiler profile, by [`tools/fleet`](../tools/fleet). 200 partitions and 10 lanes ran on 30 virtual machines of 8 cores, with a round trip of 2 ms, and 4M players with four small items.
+Each machine's replicas shared a process, which `fcd08019` cannot do. Runs took 12 to 20 s. Other tenants took 0.8 to 1.5 cores of the mean machine, and up to 4.9. The *floor*, a bare chain of nine hops and two fsyncs, was timed before each new cluster's first run.
+
+| Load | Measured | `fcd08019` | Target |
+|---|---|---|---|
+| the floor | 22, 36, 41 ms | 20, 46, 20 ms | |
+| 400,000 trades/s | **80, 56, 60 ms** | 78, 93, 82 ms | 25 ms, or the floor |
+| its CPU-seconds a million | **101, 102, 99** | 156, 158, 158 | half |
+| with the drop and bots, one run: trades; claims | 81; **162 ms** | 94; 119 ms | 1.2; 2 times the plain p99 |
+| 1M trades/s, one run | 92 ms | | 2M/s within 100 ms |
+| a zone is killed for 6 s, one run: the worst second while it is down | **502 ms** | 169 ms | 100 ms |
+| trades that failed as it returned | **95,640** | 5,679 | none |
+
+[The journal](where-the-time-goes.md) says where the time goes. Skew, mostly crossing trades and power cuts were measured only on [an earlier version](#thirty-machines-on-a35ddc24).
+
+## 471 machines
+
+The first of two runs, of the preview `a6116822`: 157 partitions of 10 GB on one-core machines, 8 lanes, 31.4M players and 314,000 trades/s for 37 minutes. The network was congested, and the floor beside the load had a median of 88 ms and a p99 of 223.
+
+| | Measured |
+|---|---|
+| trades: median; p99; the median second's p99 | 75; **627**; 214 ms, and **0.3% failed** |
+| a drop of 60,000/s with bots | **96% of claims refused** |
+| the epoch leader is paused for 2 s: the worst second | 426 ms, and nothing failed |
+| a whole partition is paused for 2 s | the other trades waited no longer |
+| a replica that is 30 minutes behind has its state after | **428 s** |
+
+**The final check is incomplete,** since a generator's machine was lost. The other three found their players as acknowledged, and all 467 surviving replicas' hashes agreed. [The journal](full-fleet.md#471-machines) has more.
+
+The second run, of `267afb84`, had items of 1 KB and no congestion. Its trades had a p99 of 70 to 108 ms at the sequencers, and its one sample of the drop again had **nearly all claims refused**. Its report and check were lost.
+
+The drop's host had CPU to spare. The likely cause is [a bug of 0.2.0](bugs/h25-drop-collapse.md): a bot's loans were not renewed if its inventory was only partly cached.
+On one machine, with 12 partitions, links of 7 ms and such inventories, 0.2.0 refuses 88% of 8,000 claims/s, and this version none (`tests/bugs/cases/drop_with_large_inventories.py`). No fleet has run with the fix.

@@ -41,7 +41,7 @@ An empty replica with 200 small items a player fetched its state in 150 s. Our s
 
 ## 471 machines
 
-No more than 500 machines could be had, so the fleet had 157 partitions, 24 sequencers of six cores and four generators. [The report](../docs/performance.md#471-machines) has the figures.
+No more than 500 machines could be had, so the fleet had 157 partitions, 24 sequencers of six cores and four generators. [The report](earlier-figures.md#471-machines) has the figures.
 
 - **Loans of 6 KB items filled the network.** Each sequencer sent about 130 MB/s through its tunnel, and a hop took 7 ms. Leaders changed about 800 times. Large row sets should go straight between replicas.
 - **The drop collapsed to 3,000 claims/s,** although its host's core was not full. The host stayed 165 epochs behind, and kept asking for late row sets. A drop needs every partition of a pipeline, and some always lagged.

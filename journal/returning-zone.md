@@ -11,8 +11,9 @@ On thirty machines at 400,000 trades a second, packed, a zone was killed for 6 s
 | `307a79af` | 502 | 95,640 failed |
 | `a33e26e5`, with the first two changes below | 117 | none failed, and 139 ms |
 | the same, and the zone returns on empty disks | 383 | none failed, and 356 ms |
+| `26d7aeb5`, beside a drop of 60,000/s with bots | 103 | 3,239 trades and 37,937 claims refused, and 614 ms |
 
-The calm seconds of the last two runs took 53 to 106 ms, and their machines' floor was 87. **The target of 100 ms is still missed.**
+The calm seconds of the two runs of `a33e26e5` took 53 to 106 ms, and their machines' floor was 87. **The target of 100 ms is still missed.**
 
 In the run of `307a79af`, the sequencers relayed under 1,000 messages a second when calm, up to 245,000 while the zone was down, and up to 946,000 at its return. All were questions for row sets, and their answers.
 

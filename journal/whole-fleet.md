@@ -27,3 +27,28 @@ This was `a060f15b`, once: 40M players, 400,000 trades/s for 200 s, and the drop
 On the same machines, with 4M players and a floor of 297 ms at p99, 2M trades/s had a median of 156 ms, and 6.7% were refused. A trade then cost 53 µs.
 
 A second visit to thirty machines asks which of eleven changes to the tick's fixed work gain anything there. One machine's messages cost too little to tell.
+
+## The whole
+
+No more than 500 machines could be had, so this was 157 partitions, 24 sequencers of six cores and five generators. [The report](../docs/performance.md#500-machines) has the figures. No machine was lost, and no replica found a differing hash or went back.
+
+| Second | What happened | The median second's p99; the worst, ms | Trades refused |
+|---|---|---|---|
+| 0 to 150 | cold caches, and at 40 one replica is killed | 90; 262 | 0 |
+| 150 to 270 | the drop | 112; 481 | 3,561 |
+| 330 | a partition is paused | 84; 164 | 1, and 4,064 that named it |
+| 380, 430 | the epoch leader is paused, and then a lane's leader | 72; 103, and 84; 129 | 0 |
+| 560 | a zone is killed | 93; 121 | 0 |
+| 567 | it restarts. Half of its 165 nodes serve after 8 s, and all after 14 | 89; 332 | 1,852, in one second |
+| 600 to 1,000 | calm | 75; 189 | 0 |
+| 1,000 | a replica's folder is deleted | 77; 217 | 0 |
+| 1,150 to 1,840 | calm | 74; 315 | 714, in one second |
+| 1,840 | the killed replica restarts | 117; 432 | 1,746, in one second |
+
+- **The drop no longer collapses, but one core does not hold it.** 71% of the claims committed, against 4% on the last such fleet. Only 15 of its 120 seconds had no refusal, and a refusal took 75 ms at p99. The host's machines had 6 to 12% idle:
+  its process took 62 to 69%, other tenants 7 to 11%, and the tunnel and the kernel the rest. Its profile is flat, and no function has 3%. With no trades and no tunnel, [one machine](snapshots.md) had measured about 40%.
+- **Direct reads held.** The median replica's process took 19% of its core, where the rehearsal's had taken 25 to 29%. The two builds differ in more than that.
+- **The refusals of seconds 1,671 and 1,965 are untraced.** So is the rise of the p99 in the last three minutes. It had begun before the lagging replica restarted, and may be the other tenants'.
+- **Transfers are bound by the tunnel:** 13.2 GB in 130 s, and 14.0 GB in 154 s. The lagging replica's disk had no room for two stores, so its donor first checked its files, which took 15 s.
+- A trade cost 350 µs, of which the sequencers took 50. A cold trade is run by three replicas.
+- The final check took 13 minutes, and the generators were its limit.
