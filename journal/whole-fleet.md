@@ -46,9 +46,9 @@ No more than 500 machines could be had, so this was 157 partitions, 24 sequencer
 | 1,840 | the killed replica restarts | 117; 432 | 1,746, in one second |
 
 - **The drop no longer collapses, but one core does not hold it.** 71% of the claims committed, against 4% on the last such fleet. Only 15 of its 120 seconds had no refusal, and a refusal took 75 ms at p99. The host's machines had 6 to 12% idle:
-  its process took 62 to 69%, other tenants 7 to 11%, and the tunnel and the kernel the rest. Its profile is flat, and no function has 3%. With no trades and no tunnel, [one machine](snapshots.md) had measured about 40%.
+  its process took 62 to 69%, other tenants 7 to 11%, and the tunnel and the kernel the rest. Its profile is flat, and no function has 3%. With no trades and no tunnel, [one machine](cold-trades.md) had measured about 40%.
 - **Direct reads held.** The median replica's process took 19% of its core, where the rehearsal's had taken 25 to 29%. The two builds differ in more than that.
-- **The refusals of seconds 1,671 and 1,965 are untraced.** So is the rise of the p99 in the last three minutes. It had begun before the lagging replica restarted, and may be the other tenants'.
+- **The refusals of seconds 1,671 and 1,965 are untraced.** So is the rise of the p99 in the last three minutes. By half minutes it was 85 to 91 before the lagging replica restarted, and 111 to 146 from 50 s afterwards. The empty replica's transfer had caused no rise.
 - **Transfers are bound by the tunnel:** 13.2 GB in 130 s, and 14.0 GB in 154 s. The lagging replica's disk had no room for two stores, so its donor first checked its files, which took 15 s.
 - A trade cost 350 µs, of which the sequencers took 50. A cold trade is run by three replicas.
 - The final check took 13 minutes, and the generators were its limit.
