@@ -30,6 +30,7 @@ const IN_DOUBT: [&str; 11] = [
 ];
 const EXECUTE: &str = "POST /lockstep.v1.Lockstep/Execute";
 const PIPELINE: &str = "POST /lockstep.v1.Lockstep/Pipeline";
+const WATCH: &str = "POST /lockstep.v1.Watches/Watch";
 const GET_STANDING: &str = "POST /lockstep.v1.Recovery/GetStanding";
 const FOUND: &str = "POST /lockstep.v1.Recovery/Found";
 const VOUCH: &str = "POST /lockstep.v1.Recovery/Vouch";
@@ -190,11 +191,20 @@ fn a_call_whose_body_is_held_back_does_not_outlive_its_token() {
             if is_replicas.iter().any(|it| route.contains(it)) { "rep-0-0" } else { "seq-0-0" };
         (begin(&shop, (node, &stolen), &route, &[]), route)
     }));
+    shop.site.expect(0, "put {ann}/sword excalibur");
+    let action = Some(api::watch_request::Action::Prefix("{ann}/".into()));
+    let add = api::WatchRequests { requests: vec![api::WatchRequest { id: 1, action }] };
+    let nodes = ["seq-0-0", "rep-0-0"];
+    let watches = nodes.map(|node| begin(&shop, (node, &stolen), WATCH, &add.encode_to_vec()));
     shop.site.expect(0, "token revoke stolen");
-    for node in ["seq-0-0", "rep-0-0"] {
+    for node in nodes {
         eventually(|| shop.https(node, &stolen, "GET /v1/status") == 401);
     }
-    for (finish, route) in held.into_iter().filter(|it| it.1 != PIPELINE) {
+    // A stream has its 200 before its body is read. So it can only end, and must show no row.
+    for reply in watches.map(|finish| finish()) {
+        assert!(!has(&reply, b"excalibur"), "{}", String::from_utf8_lossy(&reply));
+    }
+    for (finish, route) in held.into_iter().filter(|it| ![PIPELINE, WATCH].contains(&&*it.1)) {
         let reply = finish();
         // It is empty if the node has closed the token's connections by now.
         let is_refused =
