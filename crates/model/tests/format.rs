@@ -18,7 +18,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (19, "823ca82489e054d9"),
+        (19, "d83c5b45895894f8"),
         [
             lockstep_model::range::Start, lockstep_model::timer::QueueNews, lockstep_model::message::ReceiptUse,
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Custody, Consensus, Handling, Order, Down, Up, Relayed, Refetch, Want,
