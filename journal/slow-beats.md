@@ -66,3 +66,7 @@ A beat's host can still pause and hold up trades that only share the beat, so H1
 
 So the preview costs 5 ms, and most of the rest is spent at the host and its lane's leader. With the host on a real machine of one core, nearly all refusals came from its gate, and hardly any from stuck locks.
 Relayed messages are no sign of probes: a healthy drop in the rig relays 35,000 frames a second, for its previews.
+
+## On thirty machines
+
+At 400,000 trades/s and Zipf 0.99, `26d7aeb5` refused 2.6% as `hot_key`, where `fcd08019` refused none. Its slowest trades waited 831 ms for admission and only 20 for locks. So is it the gate, and at what `beat_time` does it stop?
