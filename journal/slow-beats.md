@@ -69,4 +69,18 @@ Relayed messages are no sign of probes: a healthy drop in the rig relays 35,000 
 
 ## On thirty machines
 
-At 400,000 trades/s and Zipf 0.99, `26d7aeb5` refused 2.6% as `hot_key`, where `fcd08019` refused none. Its slowest trades waited 831 ms for admission and only 20 for locks. So is it the gate, and at what `beat_time` does it stop?
+At 400,000 trades/s and Zipf 0.99, `26d7aeb5` refused 2.6% as `hot_key`, where `fcd08019` refused none. Its slowest trades waited 831 ms for admission and only 20 for locks. The question for a further visit was whether the gate did that.
+
+It is the gate, but the gate also prevents a far worse collapse. These are single runs on other machines, each the first load of a new cluster, with a floor of 26 ms:
+
+| | Refused | Median; p99, ms |
+|---|---|---|
+| `fcd08019` | 0.04% | 75; 478 |
+| `a33e26e5`, with one pipeline and no gate | 62% | never |
+| the gate at 40 ms, as it is | 7.3% | 43; never |
+| the gate at 100 ms | 56% | never |
+
+The last two were incremental builds, which are a little slower. We had expected a wider gate to refuse nothing. So it stays at 40 ms.
+
+**Skew is therefore worse than in `fcd08019`,** which refused 35% in only one of four such runs, on very busy machines. The likely cause is [one pipeline](trailing.md), in which a beat waits for the slowest leader and nothing covers for it. That is not shown.
+A collapsed run cost 356 to 382 µs a trade, against 129 with the gate, so most of its work is not trades.
