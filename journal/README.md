@@ -17,6 +17,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [inserted keys and sent calls](sent-calls.md) | a key that holds its position is new; one row for each sender, in the timers' queues |
 | [the kits, and what operators see](kits-and-operators.md) | a compiler transform; a Rust kit without `std`; metrics by procedure; the console's history |
 | [the trial of 0.2](trial-of-0.2.md) | a new operator's trial, from the documents alone |
+| [a review of the manual](review-of-the-manual.md) | an independent review, by a model, of what the shorter manual lost, and of its promises beside the last release's |
 | [full fleet](full-fleet.md) | 10 GB on machines of one core, and then 600 of them |
 | [whole fleet](whole-fleet.md) | 500 machines, through to a complete check |
 | [a quicker build](quick-build.md) | RocksDB in a program of its own, and no profile in the repository |
