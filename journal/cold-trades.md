@@ -84,6 +84,15 @@ The siblings of `tests/speed/transfer.py` share their files by hard links, and s
 
 With the trades' 21 to 25% that would be 62 to 66%, but only by addition. Before these changes the real machines were 77 to 94% busy, with about 10 for their network's tunnel, and a quarter of the claims were refused.
 
+The second load then ran to its end on `1e118ee0`, once, and passed its check. **The machine was not quiet:** in 274 s its cores ran for 2,686 s and waited for their host for 748. So the run shows neither that the targets are met nor that a quiet machine misses them.
+
+| 30 s each | The three hosts are busy | µs for each claim that commits | Refused claims; trades | The median second's p99: claims; trades |
+|---|---|---|---|---|
+| alone | 64, 62, 59% | 10.9, 10.2, 9.7 | **34,434;** 0 | 76; 56 ms |
+| beside the copies | 90, 73, 68% | 20.7, 17.0, 15.6 | **496,507; 119** | refused; 518 ms |
+
+Another 189 requests failed without a refusal. The export took 67 s and the backup 71, and a host had at most 0.67 GB resident. Beside the copies, the threads named `changes` took 5.1, 2.2 and 2.1 µs a claim, and those named `backup` 1.5, 0.2 and 0.3.
+
 A drop's larger log is the sequencers', and [was left as it is](outside-the-core.md).
 
 ## The warm trade

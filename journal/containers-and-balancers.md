@@ -71,7 +71,10 @@ An idle client's CPU fell less than its bytes: from about 260 µs a second of ea
 
 The first guess was the node's limit on handshakes. The cause was that both libraries default to P-384, which took three quarters of the CPU. The `lockstep` program now offers X25519 first. The Rust library does not set its process's default, so it pays for one useless key and a round trip.
 Those that connected then paid every 5 s while each sequencer in turn was killed and restarted. In the fourth step no payment failed, with a p99 of 4 s. In the last, 760 of about 38,500 were refused or unknown.
-**So the target, that 5,000 reconnect and fail no trade, is not met here,** and has not been tried on a quiet machine. With 20,000 open files, a node keeps only 2,500 handshakes and drops the oldest, which wastes the work done on them. Leaving new connections in the kernel's queue for a moment is the next thing to try.
+**So the target, that 5,000 reconnect and fail no trade, is not met at that load.** With 20,000 open files, a node keeps only 2,500 handshakes and drops the oldest, which wastes the work done on them. Leaving new connections in the kernel's queue for a moment is the next thing to try.
+
+On a machine that ran nothing else, `1e118ee0` met it in two runs of two, with twenty processes: all 5,000 connected each time, and none of about 40,000 payments a run failed. [The report](../docs/performance.md#the-proxy-and-many-clients) has the waits.
+In those runs of 78 and 77 s, the cores waited for their host for 46 and 11 s.
 
 ## The Helm chart
 

@@ -82,6 +82,28 @@ The worst leader lost 1.9 cores on average, and the *best* machine of the worst 
 | longer batches | In three seeds of the rig, a lost leader's second had a p99 of 30 to 31 ms against 29 to 31, and a lost zone's 126 to 151 against 132 to 181 |
 | sparse pings | A machine that stalls as long as before, but more often, is found slow up to five times later |
 
+## On one machine
+
+[The report](../docs/performance.md#against-020-on-one-machine) has the runs of `4580cc32` and `fcd08019`, and [these](earlier-figures.md#one-machine-on-a060f15b) are from before the changes above. In each round of four loads, 47 s long, the cores waited for their host for 0.1, 0.3 and 0.4 s, and with `fcd08019` for 0.3, 0.4 and 1.0 s.
+
+With 36 partitions a trade takes 0.71 to 0.76 times the release's CPU, where it took 0.73 to 0.80. The p99 is 1.08 to 1.12 times the release's. The generator was 3.0 to 3.4 ms late at p99, against 1.6 to 1.8, which may be part of that.
+The highest rate within 25 ms on 8 cores was not sought.
+
+**At Zipf 0.99 on 8 cores the p99 is still worse than the release's, in all three pairs,** at the same CPU. The medians are 15.3, 17.3 and 19.0 ms, against 13.6, 15.2 and 18.9.
+
+| The slowest 1%, mean ms | `4580cc32` | `fcd08019` |
+|---|---|---|
+| intake | 2.8, 2.5, 3.4 | 1.7, 1.6, 2.3 |
+| **admission** | **8.8, 11.2, 68.1** | 2.8, 2.5, 4.7 |
+| the lane's commit | 12.1, 10.7, 12.6 | 7.2, 9.8, 11.1 |
+| epoch | 9.2, 7.9, 11.2 | 7.1, 8.2, 9.3 |
+| slice | 7.9, 8.0, 13.6 | 3.1, 6.4, 5.7 |
+| locks | 7.5, 3.8, 3.6 | 1.4, 4.7, 3.8 |
+| loan | 1.9, 1.9, 2.4 | under 0.5, 0.5, 1.0 |
+| answer | 1.7, 1.8, 2.2 | 2.0, 2.5, 2.6 |
+
+The median trade's admission is no longer than the release's, so this looks like a gate that closes now and then, perhaps because slices wait longer. No gate's counter was read, so the cause is not known.
+
 ## What the simulator found
 
 The new draws failed three stories.

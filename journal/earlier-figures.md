@@ -383,3 +383,28 @@ The second run, of `267afb84`, had items of 1 KB and no congestion. Its trades h
 
 The drop's host had CPU to spare. The likely cause is [a bug of 0.2.0](bugs/h25-drop-collapse.md): a bot's loans were not renewed if its inventory was only partly cached.
 On one machine, with 12 partitions, links of 7 ms and such inventories, 0.2.0 refuses 88% of 8,000 claims/s, and this version none (`tests/bugs/cases/drop_with_large_inventories.py`). No fleet has run with the fix.
+
+## One machine on `a060f15b`
+
+This is `a060f15b`, a preview, in turn with `fcd08019`, both without a compiler profile, on an idle AMD EPYC of 32 cores. The runs took 5 to 8 s, by `tools/experiment` with these flags.
+
+| Load | | Measured | `fcd08019` | Target |
+|---|---|---|---|---|
+| `--partitions 36 --lanes 3 --packed --up=--delay-ms=1 -- --rate 72000` | p99 | **48, 25, 26 ms** | 23, 24, 28 ms | 0.7 times |
+| | CPU-s a million | **126, 122, 138** | 158, 167, 175 | half |
+| `--partitions 2 --lanes 1 --server-cpus 0-7 -- --rate 200000` | p99 | **7.8% failed; 29 ms; 0.6% failed** | 4.9%, 9.4% failed; 38 ms | 25 ms |
+| | CPU-s a million | **37, 29, 35** | 37, 39, 34 | 0.7 times |
+| there, `--rate 150000 --zipf 0.99` | p99 | **44, 87, 54 ms** | 31, 25, 24 ms | 25 ms |
+| | CPU-s a million | **38, 42, 44** | 38, 36, 40 | 0.7 times |
+| there, `--rate 0 --drop-rate 150000` | p99 | **19% failed; 42, 80 ms** | 16% failed; 31, 80 ms | 25 ms |
+| | CPU-s a million | **52, 39, 44** | 54, 39, 46 | 0.7 times |
+
+## One partition before transfers by files
+
+Single runs of previews from `e1107c4f` on, with one core and 4 GiB for each replica, 10 GB and 2,000 trades/s. Players had 8 items of 6 KB, unless it says otherwise. † marks a run without a complete final check.
+
+| | Measured | Target |
+|---|---|---|
+| trades with 200 items of 250 B†: the process's busiest minute; peak disk | 33%, or **64%** while catching up; 12.5 GB | 60%; 20 GB |
+| a drop of 60,000/s for 3 minutes† | **23% of claims refused.** Two replicas then ran out of memory | 70% busy |
+| a replica that is 30 minutes behind serves after; an empty one has its state after | **about 320; 150 s** | 120 s |

@@ -17,7 +17,7 @@ The thin clients keep the policy that the proxy cannot have for them: they make 
 
 ## Measured
 
-By `tests/speed/hosting.py`, on a secure cluster of four partitions. **The machine had 32 cores and a load of 45 to 70, and the build had no LTO,** so these are poor figures, and none was taken on a quiet machine.
+By `tests/speed/hosting.py`, on a secure cluster of four partitions. **The machine had 32 cores and a load of 45 to 70, and the build had no LTO,** so these are poor figures.
 
 | What | Target | Measured |
 |---|---|---|
@@ -30,3 +30,26 @@ By `tests/speed/hosting.py`, on a secure cluster of four partitions. **The machi
 
 Without the proxy, 16 callers had a median of 8.5 ms from C# and 9.3 from Java, against 6.2 and 6.9 with it, since the proxy finds the leader.
 A Rust client behind the proxy hedges to the same proxy, and under overload it failed more than a direct one.
+
+### On a quieter machine
+
+[The report](../docs/performance.md#the-proxy-and-many-clients) has the figures of `1e118ee0` on a machine that ran nothing else. The paused leader and 100,000 trades a second meet their targets. **The added wait and the cost over HTTP/1.1 still miss.**
+The cores waited for their host for 13 s during the first two tables' 117 s, for 2 s during the pauses' 81 s, and for 3 s during the third table's 66 s.
+
+| Trades a second | Direct: medians; p99s, in ms | Through the proxy |
+|---|---|---|
+| 2,000 | 6.32, 6.00, 6.02; 9.70, 9.09, 8.99 | 7.07, 6.23, 6.43; 10.46, 9.30, 9.70 |
+| 50,000 | 10.04, 9.25, 8.73; 17.23, 15.22, 14.82 | 10.38, 10.18, 10.44; 17.17, 17.38, 16.80 |
+
+| Through the proxy, which was not held to one core | Its µs a trade | p99, ms |
+|---|---|---|
+| 100,000/s, twice | 6.5, 6.3 | 25, 23 |
+| 150,000/s | 5.8 | 37 |
+
+| Callers, one run each | C#: a second; p99; the proxy's cores | Java |
+|---|---|---|
+| 16, direct | 1,954; 14 ms | 1,689; 16 ms |
+| 16 | 2,076; 15 ms; 0.22 | 1,483; 17 ms; 0.25 |
+| 256 | 17,321; 27 ms; 0.85 | 16,475; 25 ms; 0.92 |
+
+The report's cost over HTTP/1.1 is the last row's cores over its rate. Those cores include a warm-up, so it is rough.
