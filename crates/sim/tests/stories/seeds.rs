@@ -9,9 +9,9 @@ use lockstep_sim::{Incident, Kind, Scenario, Seen, Tally, World, sweep};
 /// demands this path, and what must follow from it.
 const BY_A_STORY: &str = "transfer_differed";
 
-/// Few scenarios have what it takes to reach `too_large`, `rot_repaired`, `throttled_busy_catalog`, `note_returned`
-/// or `trailed`. So later seeds that do are played as well. A quarter to a half of them reach their path.
-const RARE_SCENARIOS: [fn(&Scenario) -> bool; 5] = [
+/// Few scenarios have what it takes to reach `too_large`, `rot_repaired`, `throttled_busy_catalog`, `note_returned`,
+/// `trailed` or `proxy_loans_taken`. So later seeds that do are played as well. A tenth to a half of them reach their path.
+const RARE_SCENARIOS: [fn(&Scenario) -> bool; 6] = [
     |it| it.kinds[Kind::Bulk] > 0 && it.request_gap_us < 10_000,
     |it| it.kinds[Kind::BlindWrite] > 3 && expected(it, Incident::SilentRot) > 1.5,
     |it| {
@@ -22,6 +22,13 @@ const RARE_SCENARIOS: [fn(&Scenario) -> bool; 5] = [
     },
     |it| it.drains_beside_dead_peer && it.incident_gap_us > 500_000,
     |it| it.sends_to_leaders && it.incident_gap_us > 500_000,
+    |it| {
+        5 * it.kinds[Kind::Claim] > it.kinds.values().sum()
+            && it.request_gap_us < 10_000
+            && it.topology.partitions > 2
+            && it.link_us > 2000
+            && expected(it, Incident::PartitionDown) + expected(it, Incident::GroupPaused) > 1.0
+    },
 ];
 
 /// About how often a scenario has this incident.
