@@ -67,3 +67,8 @@ What is left is the calls: about ten rounds a second for each reader, to every p
 - **That a copy's wait can count from its arrival.** Copies stand in line, so each batch of 256 cold ones then rested for an eighth of that, and 50,000 took 12 s to open. They now take 0.6 s.
 - **That a pin may give way when the cache is overfull.** In a draw of seed 120002900 the copy's own rows overfilled a cache of 1,813 bytes, so each load was dropped before the next try.
   An overfull cache now keeps the tag that has been pinned longest. Keeping all of them would let 256 copies of each call hold 8 MiB each.
+
+## Fresh seeds
+
+Of 2,500 seeds from 320000000 on, four failed on `971c9037`. Two are about watches: each showed a blind key after `SilentRot`, which changes a row along with its checksum. The simulator rots only those keys because nothing used to read them, and a watch of the whole tag does.
+One replica serves a watch, so nothing compares it. Whether the watch then gets a fresh copy once its replica is repaired has not been checked. The oracle is unchanged, so those seeds still fail.
