@@ -130,7 +130,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 ## Bugs
 
 One file for each bug of `7b5c920` that has been fixed, wholly or in part: how it showed, its cause, the fix, the test and the cost. The README lists
-[what is still open](../README.md#known-issues), and another entry has [what the fixes cost together](fixes-cost.md).
+[what is still open](../docs/known-issues.md), and another entry has [what the fixes cost together](fixes-cost.md).
 
 - [L1. Sequencers on empty folders founded a second history](bugs/l1-second-history.md)
 - [L2. One stray status broadcast lost a partition](bugs/l2-stray-status-broadcast.md)

@@ -108,7 +108,7 @@ No check fails for these, and we have not established the causes of the first th
 
 Three readers who had written none of it looked for a lost write or a wrong answer in acks, trimming, recovery, voting, request ids, the sandbox, the relevance filter, the scheduler,
 checkpoints, repair and the Rust client. They found [the deploy that was aborted and then committed](bugs.md), the second storm at waking, and two weak tests. Nobody read the scrubber, the packed rows, the news of
-replacements, or the Go and Python clients in this round.
+replacements, or the Go and Python clients in this check.
 
 ## What is not covered
 

@@ -36,7 +36,7 @@ Either the id stops being runnable before its record goes, or the record never g
 
 ## What it costs
 
-These figures are from RocksDB. [Our own tables](own-tables.md#receipts) meet the goal.
+These figures are from RocksDB. [Our own tables](own-tables.md#a-replica-that-is-behind) meet the goal.
 
 Server CPU for each trade, in µs, with one partition and 200,000 players. All runs were on four cores of a 32-core machine with a load average of 50 to 150,
 so only large differences count. The new builds had no fitting profile, and `a27f4ec4` had one.

@@ -30,7 +30,7 @@ The seeds from 913000 are those of `e1107c4f`.
 | 914765, 2901089, 2020281 | the cluster does not grow in 30 s | Bulk rows move in pages of 512 bytes, one in each epoch. In 2901089, 2,050 of the 2,093 epochs after the faults had a step |
 | 2043723, 2043899 | the bound on the inbox | A move's page has all the writes since the last. The inbox lets a single task pass its share, and the check allows only 96 KiB for that |
 | 914770, 2021113, 2040799 | the bound on slices | On an uneven slot map, a move's slots take several KB to list. Each change of the configuration puts that in every partition's slice, and does not wait for room. These logs had shares of under 80 KB |
-| 915972 | the bound on the sent log | Over 200 loans in [one epoch](bugs/t1-sent-log-bound.md#still-open) |
+| 915972 | the bound on the sent log | Over 200 loans in [one epoch](bugs/t1-sent-log-bound.md#what-cannot-wait) |
 | 913353, 915968, 2903755 | a replica does not serve in 30 s | It fetches state in chunks of 68 to 118 bytes, hardly faster than the load writes. The last seed was not traced |
 | 2042187 | the backup does not catch up | A change log of 12 KB gets new gaps all the time |
 | 2021727 | a reader does not finish in 30 s | Not traced. It has bulk rows, and snapshots in pages of 1 KB |
