@@ -9,7 +9,7 @@ was a pipeline that ran at the speed of its slowest member.
 
 ## Designs that were compared in a skeleton
 
-A skeleton with real processes, frames and fsyncs, but no database and no failures, ran each design on one set of machines. It was written by the outside reviewer, who also made
+A skeleton with real processes, frames and fsyncs, but no database and no failures, ran each design on one set of machines. It was written for an outside review, which also made
 these measurements. Commit `fc9bcd7` holds it, as `tools/path-skeleton`. *Beside* means that each replica shares the machine of the sequencer that feeds it. The figures are p99 in ms, for each run.
 
 | | Apart | Beside |
