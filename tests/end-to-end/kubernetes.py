@@ -18,6 +18,7 @@ import ssl
 import subprocess
 import sys
 import time
+import urllib.error
 import urllib.request
 from contextlib import suppress
 from dataclasses import dataclass
@@ -35,6 +36,7 @@ KUBECTL = f"""#!/bin/bash
 [ "$1" = port-forward ] || exec {TOOLS}/kubectl "$@"
 exec {sys.executable} {__file__} --tunnel $({TOOLS}/kubectl get $2 -o jsonpath={{.status.podIP}}) $3
 """
+MISSING_IMAGE = "missing"
 UNVERIFIED = ssl._create_unverified_context()
 
 
@@ -82,7 +84,8 @@ def start_control_plane() -> None:
     eventually(lambda: succeeds(f"{SERVER}/readyz"))
     shell("""
         kube-controller-manager --kubeconfig config --leader-elect=false --secure-port 0 \\
-            --controllers statefulset,disruption,serviceaccount,pvc-protection 2> controllers.log &
+            --controllers statefulset,disruption,serviceaccount,pvc-protection,garbagecollector \\
+            2> controllers.log &
         kubectl wait serviceaccount default --for create --timeout 2m
         kubectl label namespace default pod-security.kubernetes.io/enforce=restricted
     """)
@@ -113,6 +116,8 @@ class Kubelet:
                 api(f"{PODS}/{name}/binding", "POST", binding)
             elif "deletionTimestamp" in wanted["metadata"]:
                 self.stop(name)
+            elif wanted["spec"]["containers"][0]["image"] == MISSING_IMAGE:
+                continue
             elif (mounts := mounts_of(wanted, sources)) and not pod:
                 self.pods[name] = self.start(wanted, mounts)
             elif pod:
@@ -180,7 +185,7 @@ def label_in(wanted: Json, source: Json) -> str:
 
 
 def mounts_of(wanted: Json, sources: Json) -> dict[str, Path] | None:
-    """Brings the pod's volumes up to date. Gives nothing while a Secret is missing."""
+    """Brings the pod's volumes up to date. Gives nothing while one has no source."""
     folders = {}
     for volume in wanted["spec"]["volumes"]:
         claim = volume.get("persistentVolumeClaim", {}).get("claimName")
@@ -188,8 +193,9 @@ def mounts_of(wanted: Json, sources: Json) -> dict[str, Path] | None:
         folder.mkdir(exist_ok=True)
         folders[volume["name"]], files = folder, {}
         if "configMap" in volume:
-            texts = sources["configmaps"][volume["configMap"]["name"]]["data"]
-            files = {name: text.encode() for name, text in texts.items()}
+            if not (texts := sources["configmaps"].get(volume["configMap"]["name"])):
+                return None
+            files = {name: text.encode() for name, text in texts["data"].items()}
         elif "secret" in volume:
             if not (secret := sources["secrets"].get(volume["secret"]["secretName"])):
                 return None
@@ -213,7 +219,8 @@ def report(wanted: Json, pod: Pod) -> None:
     is_ready = passes("readinessProbe")
     if is_ready != pod.is_ready and passes("livenessProbe"):
         pod.is_ready, ready = is_ready, {"type": "Ready", "status": str(is_ready)}
-        status = {"phase": "Running", "podIP": pod.address, "conditions": [ready]}
+        status: Json = {"phase": "Running", "podIP": pod.address, "conditions": [ready]}
+        status["containerStatuses"] = [{"name": container["name"], "state": {"running": {}}}]
         api(f"{PODS}/{wanted['metadata']['name']}/status", "PATCH", {"status": status})
 
 
@@ -231,7 +238,12 @@ def main() -> int:
     start_control_plane()
     kubelet, script = Kubelet(), subprocess.Popen(["bash", "-exuo", "pipefail", "-c", sys.argv[1]])
     while script.poll() is None:
-        kubelet.turn()
+        try:
+            kubelet.turn()
+        except urllib.error.HTTPError as error:
+            # A pod can go, or be replaced, between the listing and a change to it.
+            if error.code not in (404, 409):
+                raise
         time.sleep(0.2)
     return script.returncode
 

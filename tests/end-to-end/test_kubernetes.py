@@ -1,5 +1,6 @@
 """The chart and its guide work, as far as a machine without containers can tell."""
 
+import json
 import os
 import re
 import subprocess
@@ -9,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import LOCKSTEP, ROOT, TIMEOUT_S
+from cluster import LOCKSTEP, ROOT, TIMEOUT_S, Cluster, Json
 
 HELM, CHART = str(ROOT / "target/kubernetes/bin/helm"), str(ROOT / "ops/helm/lockstep")
 NEEDED = ["--set", "image=lockstep,id=shop,zones={a,b,c}"]
@@ -63,20 +64,57 @@ for pod in shop-seq-1-2 shop-rep-1-0 shop-rep-2-1; do
     grep -q 'disruption budget' refusal
 done
 """
+MISHAPS = """
+lockstep put kept 1 && kill %1
+chart='shop ../ops/helm/lockstep --values shop.yaml'
+refused() { ! "${@:2}" 2> refusal && grep -q "$1" refusal; }
+
+refused 'The cluster is founded' helm upgrade $chart --set settings.request_ttl_s=60
+refused shop-founding helm rollback shop 1
+kubectl get configmap shop --output yaml | grep -c '^ *founding = '
+helm rollback shop 2
+
+helm uninstall shop --cascade foreground --wait
+refused 'The cluster is founded' helm install $chart --set founding=
+refused 'The cluster is founded' helm install $chart --set partitions=2
+helm install $chart
+kubectl wait statefulsets --all --for jsonpath={.status.readyReplicas}=1 --timeout 2m
+
+# As a roll to a mistyped image leaves them.
+helm upgrade $chart --set image=missing
+kubectl wait statefulsets --all --for jsonpath={.status.observedGeneration}=2
+kubectl delete pods --selector lockstep/zone=1
+kubectl wait pod/shop-seq-1-0 pod/shop-rep-1-0 --for create
+helm upgrade $chart
+kubectl wait statefulsets --all --for jsonpath={.status.observedGeneration}=3
+../ops/helm/roll shop
+
+kubectl port-forward pod/shop-seq-0-0 7400 > /dev/null &
+lockstep status --wait
+test "$(lockstep get kept)" = 1
+"""
+GUIDE = (ROOT / "docs/kubernetes.md").read_text()
+[VALUES] = re.findall(r"^```yaml shop.yaml\n(.*?)^```$", GUIDE, re.MULTILINE | re.DOTALL)
+*FOUNDING, ROLL = re.findall(r"^```sh\n(.*?)^```$", GUIDE, re.MULTILINE | re.DOTALL)
+
+
+def found_and_run(values: str, steps: str, folder: Path) -> None:
+    if subprocess.call([*NAMESPACES, "true"]):
+        pytest.skip("it needs namespaces")
+    (folder / "ops").symlink_to(ROOT / "ops")
+    start = f"mkdir shop && cd shop && cat > shop.yaml <<EOF\n{values}EOF\n"
+    script = "".join([start, *FOUNDING, steps])
+    command = [*NAMESPACES, sys.executable, str(Path(__file__).with_name("kubernetes.py")), script]
+    env = {"PATH": os.environ["PATH"], "HOME": str(folder)}
+    subprocess.check_call(command, cwd=folder, env=env, timeout=5 * TIMEOUT_S)
 
 
 def test_the_guide_founds_a_cluster_and_rolls_it_under_load(tmp_path: Path) -> None:
-    if subprocess.call([*NAMESPACES, "true"]):
-        pytest.skip("it needs namespaces")
-    (tmp_path / "ops").symlink_to(ROOT / "ops")
-    guide = (ROOT / "docs/kubernetes.md").read_text()
-    [values] = re.findall(r"^```yaml shop.yaml\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL)
-    *founding, roll = re.findall(r"^```sh\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL)
-    start = f"mkdir shop && cd shop && cat > shop.yaml <<EOF\n{values}EOF\n"
-    script = "".join([start, *founding, BEFORE_THE_ROLL, roll, AFTER_THE_ROLL])
-    command = [*NAMESPACES, sys.executable, str(Path(__file__).with_name("kubernetes.py")), script]
-    env = {"PATH": os.environ["PATH"], "HOME": str(tmp_path)}
-    subprocess.check_call(command, cwd=tmp_path, env=env, timeout=5 * TIMEOUT_S)
+    found_and_run(VALUES, BEFORE_THE_ROLL + ROLL + AFTER_THE_ROLL, tmp_path)
+
+
+def test_a_cluster_outlives_a_rollback_an_uninstall_and_a_wrong_image(tmp_path: Path) -> None:
+    found_and_run(VALUES.replace("partitions: 2", "partitions: 1"), MISHAPS, tmp_path)
 
 
 @pytest.mark.parametrize("partitions", [1, 2, 61, 200])
@@ -93,8 +131,45 @@ def test_the_chart_has_the_nodes_that_plan_gives(partitions: int, tmp_path: Path
     assert ours["settings"] == {"memory_mb": 1_000_000}
 
 
-@pytest.mark.parametrize("mistake", ["zones={a,a,b}", "founding=1234567890123456", "partition=2"])
+@pytest.mark.parametrize(
+    "mistake",
+    [
+        "zones={a,a,b}",
+        "zones={,a,b}",
+        "founding=1234567890123456",
+        "partition=2",
+        "partitions=null",
+        "clusterDomain=null",
+        "replicas.storage=100GB",
+        "settings.memory_bm=1000",
+        "settings.home_zone=3",
+        "settings.rebalance=0",
+    ],
+)
 def test_a_mistake_in_the_values_is_named(mistake: str) -> None:
     command = [HELM, "template", CHART, *NEEDED, "--set", mistake]
     done = subprocess.run(command, capture_output=True, text=True)
-    assert done.returncode and mistake.partition("=")[0] in done.stderr
+    assert done.returncode and mistake.partition("=")[0].split(".")[-1] in done.stderr
+
+
+@pytest.mark.parametrize("name", ["shop.v2", "1shop", "s" * 41])
+def test_a_name_that_no_pod_can_have_is_refused(name: str) -> None:
+    done = subprocess.run([HELM, "template", name, CHART, *NEEDED], capture_output=True, text=True)
+    assert done.returncode and "The release's name" in done.stderr
+
+
+def test_the_chart_has_the_settings_and_the_ranges_of_the_program(tmp_path: Path) -> None:
+    def complaint(settings: Json) -> str:
+        folder = tmp_path / "-".join(settings)
+        Cluster(folder, 7400, LOCKSTEP, quiet=True).write_file(settings)
+        return subprocess.run([LOCKSTEP, "certs"], cwd=folder, capture_output=True).stderr.decode()
+
+    schema = json.loads(Path(CHART, "values.schema.json").read_text())
+    ours = schema["properties"]["settings"]["properties"]
+    names = complaint({"none": 1}).partition("expected one of")[2]
+    assert set(re.findall(r"`(\w+)`", names)) == set(ours)
+    for name, rule in ours.items():
+        if rule["type"] == "integer":
+            # No receipt may be kept for less than this.
+            said = complaint({"request_ttl_s": 1, name: rule["maximum"] + 1})
+            assert f"must be {rule['minimum']} to {rule['maximum']}," in said

@@ -15,7 +15,8 @@ founding: ""
 zoneLabel: topology.kubernetes.io/zone
 zones: []
 
-# The table [settings] of the cluster file, such as `home_zone: 0`.
+# The table [settings] of the cluster file, such as `home_zone: 0`. `request_ttl_s` is fixed too.
+# `memory_mb` is for both roles, and does not shrink to fit their limits.
 settings: {}
 
 clusterDomain: cluster.local

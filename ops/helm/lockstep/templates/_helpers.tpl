@@ -14,13 +14,22 @@ seq: {{ include "lockstep.lanes" . }}
 rep: {{ int .Values.partitions }}
 {{- end }}
 
-{{/* What no upgrade may change. */}}
 {{- define "lockstep.head" -}}
 id = {{ .Values.id | quote }}
 partitions = {{ int .Values.partitions }}
 lanes = {{ include "lockstep.lanes" . }}
-# The nodes are under {{ .Values.clusterDomain }}, in the zones {{ join ", " .Values.zones }}.
 {{- with .Values.founding }}
 founding = {{ quote . }}
 {{- end }}
+{{- end }}
+
+{{/* The values that the volumes depend on. */}}
+{{- define "lockstep.fixed" -}}
+id: {{ quote .Values.id }}
+partitions: {{ int .Values.partitions }}
+lanes: {{ include "lockstep.lanes" . }}
+zones: {{ toJson .Values.zones }}
+clusterDomain: {{ quote .Values.clusterDomain }}
+settings.request_ttl_s: {{ (.Values.settings | default dict).request_ttl_s | default 600 | int }}
+founding: {{ .Values.founding | default "" | quote }}
 {{- end }}

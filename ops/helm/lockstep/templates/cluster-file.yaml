@@ -1,17 +1,11 @@
-{{- $head := include "lockstep.head" . }}
-{{- $installed := dig "data" "cluster.toml" "" (lookup "v1" "ConfigMap" .Release.Namespace .Release.Name) }}
-{{- $was := splitList "\n\n" $installed | first }}
-{{- if and (contains "\nfounding = " $was) (ne $was $head) }}
-{{- fail (printf "The cluster is founded, so `id`, `partitions`, `lanes`, `zones`, `clusterDomain` and `founding` must stay as they are:\n%s" $was) }}
-{{- end }}
 apiVersion: v1
 kind: ConfigMap
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{- include "lockstep.labels" . | nindent 4 }}
 data:
   cluster.toml: |
-    {{- $head | nindent 4 }}
+    {{- include "lockstep.head" . | nindent 4 }}
 
     [settings]
     {{- range $name, $value := .Values.settings }}

@@ -1,4 +1,6 @@
-{{- if gt (len .Release.Name) 40 }}{{ fail "The release's name is part of the pods' names, so it can have at most 40 characters." }}{{ end }}
+{{- if not (regexMatch "^[a-z][-a-z0-9]{0,39}$" .Release.Name) }}
+{{- fail "The release's name is part of the pods' names, so it must begin with a letter, and have no dot and at most 40 characters." }}
+{{- end }}
 {{- range $role, $count := include "lockstep.counts" . | fromYaml }}
 {{- $values := eq $role "seq" | ternary $.Values.sequencers $.Values.replicas }}
 {{- range $zone, $zoneName := $.Values.zones }}
@@ -78,7 +80,7 @@ spec:
             - {name: tmp, mountPath: /tmp}
       volumes:
         - name: file
-          configMap: {name: {{ $.Release.Name }}}
+          configMap: {name: {{ quote $.Release.Name }}}
         - name: certs
           secret: {secretName: {{ $.Release.Name }}-certs-{{ $zone }}, defaultMode: 0440}
         - name: tmp

@@ -2,7 +2,7 @@
 apiVersion: v1
 kind: Service
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{- include "lockstep.labels" . | nindent 4 }}
 spec:
   selector: {{- include "lockstep.labels" . | nindent 4 }}
