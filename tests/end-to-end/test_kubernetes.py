@@ -64,11 +64,14 @@ for pod in shop-seq-1-2 shop-rep-1-0 shop-rep-2-1; do
     grep -q 'disruption budget' refusal
 done
 """
-MISHAPS = """
-lockstep put kept 1 && kill %1
+BEFORE_THE_FOUNDING = """
 chart='shop ../ops/helm/lockstep --values shop.yaml'
 refused() { ! "${@:2}" 2> refusal && grep -q "$1" refusal; }
-
+refused 'The volumes are made for' helm upgrade $chart --set partitions=2
+"""
+MISHAPS = """
+lockstep put kept 1
+kill %1
 refused 'The cluster is founded' helm upgrade $chart --set settings.request_ttl_s=60
 refused shop-founding helm rollback shop 1
 kubectl get configmap shop --output yaml | grep -c '^ *founding = '
@@ -83,8 +86,8 @@ kubectl wait statefulsets --all --for jsonpath={.status.readyReplicas}=1 --timeo
 # As a roll to a mistyped image leaves them.
 helm upgrade $chart --set image=missing
 kubectl wait statefulsets --all --for jsonpath={.status.observedGeneration}=2
-kubectl delete pods --selector lockstep/zone=1
-kubectl wait pod/shop-seq-1-0 pod/shop-rep-1-0 --for create
+kubectl delete pods --selector lockstep/zone=1 --wait=false
+until [ "$(kubectl get pods --output yaml | grep -c 'image: missing')" = 2 ]; do sleep 0.2; done
 helm upgrade $chart
 kubectl wait statefulsets --all --for jsonpath={.status.observedGeneration}=3
 ../ops/helm/roll shop
@@ -98,23 +101,24 @@ GUIDE = (ROOT / "docs/kubernetes.md").read_text()
 *FOUNDING, ROLL = re.findall(r"^```sh\n(.*?)^```$", GUIDE, re.MULTILINE | re.DOTALL)
 
 
-def found_and_run(values: str, steps: str, folder: Path) -> None:
+def run_in_kubernetes(values: str, steps: list[str], folder: Path) -> None:
     if subprocess.call([*NAMESPACES, "true"]):
         pytest.skip("it needs namespaces")
     (folder / "ops").symlink_to(ROOT / "ops")
     start = f"mkdir shop && cd shop && cat > shop.yaml <<EOF\n{values}EOF\n"
-    script = "".join([start, *FOUNDING, steps])
+    script = "".join([start, *steps])
     command = [*NAMESPACES, sys.executable, str(Path(__file__).with_name("kubernetes.py")), script]
     env = {"PATH": os.environ["PATH"], "HOME": str(folder)}
     subprocess.check_call(command, cwd=folder, env=env, timeout=5 * TIMEOUT_S)
 
 
 def test_the_guide_founds_a_cluster_and_rolls_it_under_load(tmp_path: Path) -> None:
-    found_and_run(VALUES, BEFORE_THE_ROLL + ROLL + AFTER_THE_ROLL, tmp_path)
+    run_in_kubernetes(VALUES, [*FOUNDING, BEFORE_THE_ROLL, ROLL, AFTER_THE_ROLL], tmp_path)
 
 
 def test_a_cluster_outlives_a_rollback_an_uninstall_and_a_wrong_image(tmp_path: Path) -> None:
-    found_and_run(VALUES.replace("partitions: 2", "partitions: 1"), MISHAPS, tmp_path)
+    steps = [*FOUNDING[:-1], BEFORE_THE_FOUNDING, FOUNDING[-1], MISHAPS]
+    run_in_kubernetes(VALUES.replace("partitions: 2", "partitions: 1"), steps, tmp_path)
 
 
 @pytest.mark.parametrize("partitions", [1, 2, 61, 200])

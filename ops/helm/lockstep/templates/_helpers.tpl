@@ -23,13 +23,18 @@ founding = {{ quote . }}
 {{- end }}
 {{- end }}
 
-{{/* The values that the volumes depend on. */}}
-{{- define "lockstep.fixed" -}}
+{{/* What a node writes in its volume when it first starts, founded or not. */}}
+{{- define "lockstep.shape" -}}
 id: {{ quote .Values.id }}
 partitions: {{ int .Values.partitions }}
 lanes: {{ include "lockstep.lanes" . }}
+settings.request_ttl_s: {{ (.Values.settings | default dict).request_ttl_s | default 600 | int }}
+{{- end }}
+
+{{/* All that a founded cluster's volumes depend on. */}}
+{{- define "lockstep.fixed" -}}
+{{ include "lockstep.shape" . }}
 zones: {{ toJson .Values.zones }}
 clusterDomain: {{ quote .Values.clusterDomain }}
-settings.request_ttl_s: {{ (.Values.settings | default dict).request_ttl_s | default 600 | int }}
 founding: {{ .Values.founding | default "" | quote }}
 {{- end }}

@@ -3,6 +3,8 @@ kind: ConfigMap
 metadata:
   name: {{ quote .Release.Name }}
   labels: {{- include "lockstep.labels" . | nindent 4 }}
+  annotations:
+    lockstep/shape: {{ include "lockstep.shape" . | quote }}
 data:
   cluster.toml: |
     {{- include "lockstep.head" . | nindent 4 }}

@@ -4,6 +4,11 @@
 {{- if ne $was $fixed }}
 {{- fail (printf "The cluster is founded, so these values must stay as the ConfigMap %s has them:\n%s" $name $was) }}
 {{- end }}
+{{- $shape := include "lockstep.shape" . }}
+{{- $installed := dig "metadata" "annotations" "lockstep/shape" $shape (lookup "v1" "ConfigMap" .Release.Namespace .Release.Name) }}
+{{- if ne $installed $shape }}
+{{- fail (printf "The volumes are made for these values. To change them, uninstall the chart and delete its claims:\n%s" $installed) }}
+{{- end }}
 # What the volumes belong to. It stays for as long as they do.
 apiVersion: v1
 kind: ConfigMap
