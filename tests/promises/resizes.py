@@ -35,6 +35,7 @@ from pathlib import Path
 from callers import Caller, judge_saved
 from calls import OUTCOMES, PATIENCE_S, WALLETS, ask, code_of, outcome_of, position_of, wait_for
 from exchange import OWN_KEY, Traders, doctored_exchange, has_sent_calls, judge_exchange, switch
+from inserts import JOB_KEY, Inserters, doctored_inserts, has_due_jobs, judge_inserts
 from overload import Overload
 from proxies import Proxies
 from views import Browser, doctored_views, judge_views
@@ -208,7 +209,8 @@ class Cluster:
         def settled():
             export, soon = self.export(), time.time() * 1000 + FAR_MS / 2
             is_done = export and all(due > soon for due in timers_of(export).values())
-            return is_done and not has_sent_calls(export) and export
+            is_done = is_done and not has_sent_calls(export) and not has_due_jobs(export, soon)
+            return is_done and export
 
         return wait_for(settled, "an export in which the due timers have run")
 
@@ -312,6 +314,7 @@ class Run:
             "views": [],
             "streams": [],
             "orders": [],
+            "jobs": [],
         }
 
     def note(self, *event):
@@ -462,6 +465,8 @@ class Run:
             client.settle(sample, look_up=True)
             client.settle([r for r in sample if ran.get(r["id"], reached + 1) <= reached])
             restored = {"epoch": epoch or reached, "attempts": client.attempts}
+            if self.options.inserters:
+                restored |= Inserters(self).probe(copy, reached, is_import=False)
             self.record["restores"].append(copy.export_after_timers() | restored)
             self.note("restored", reached, partitions)
         shutil.rmtree(copy.folder)
@@ -478,6 +483,9 @@ class Run:
                 time.sleep(random.uniform(0.1, 0.8))
                 process.kill()
             copy.command(*command)
+            imported = {"epoch": epoch, "attempts": []}
+            if self.options.inserters:
+                imported |= Inserters(self).probe(copy, epoch, is_import=True)
             copy.export_after_timers()
             copy.command(*command)
             # A missing receipt lets its repeat run, which the rows then show.
@@ -488,7 +496,6 @@ class Run:
             if early := [a for a in client.attempts if outcome_of(a)]:
                 self.record["incidents"].append(f"the export at {epoch} knew of {early[0]}")
             client.settle([r for r in chosen if ran[r["id"]] <= epoch])
-            imported = {"epoch": epoch, "attempts": []}
             self.record["restores"].append(copy.export_after_timers() | imported)
             self.note("imported", epoch)
         shutil.rmtree(copy.folder)
@@ -497,6 +504,7 @@ class Run:
         (self.folder / "alarm.wasm").write_bytes(alarm_module())
         examples = ["marketplace"] + ["exchange"] * bool(self.options.traders)
         modules = [ROOT / "examples" / name / f"{name}.wasm" for name in examples]
+        modules += [ROOT / "tests/promises/jobs.wasm"] * bool(self.options.inserters)
         for module in (self.folder / "alarm.wasm", *modules):
             cluster.command("deploy", module, cluster.endpoint())
 
@@ -545,6 +553,10 @@ class Run:
         if options.traders:
             traders = Traders(self)
             steps += [traders.step] * options.traders + [traders.disable_payments]
+        if options.inserters:
+            inserters = Inserters(self)
+            steps += [inserters.step] * options.inserters
+            steps += [inserters.close_gate, inserters.explain]
         if options.through:
             proxies = Proxies(self, options.through == "one-address")
             client.proxies, steps = proxies.addresses, [*steps, proxies.harm]
@@ -687,8 +699,9 @@ class Model:
         if len(found) != len(export["rows"]):
             yield "a key comes twice"
         for key in rows.keys() | found.keys():
-            # The exchange's engine judges what its sent calls have done since.
-            is_judged = not (key.startswith(TIMER_ROWS) or ring_before and OWN_KEY.match(key))
+            # The exchange's engine and the jobs' interpreter judge what later calls have done.
+            is_theirs = OWN_KEY.match(key) or JOB_KEY.match(key)
+            is_judged = not (key.startswith(TIMER_ROWS) or ring_before and is_theirs)
             if rows.get(key) != found.get(key) and is_judged:
                 yield f"{key} is {found.get(key)}, not {rows.get(key)}"
         # A timer that met a dead partition has been postponed, which the feed does not show.
@@ -827,6 +840,7 @@ def judge(record):
     yield from judge_views(record)
     yield from judge_watches(record)
     yield from judge_exchange(record)
+    yield from judge_inserts(record)
 
 
 def doctored(record):
@@ -895,6 +909,8 @@ def doctored(record):
     yield from doctored_views(record)
     if record["orders"]:
         yield from doctored_exchange(record)
+    if record["jobs"]:
+        yield from doctored_inserts(record)
     if record["streams"]:
         yield from doctored_watches(record)
 
@@ -903,9 +919,9 @@ def passes(record):
     counts = Counter(event[0] for event in record["events"])
     counts.update(a["answer"]["status"] for a in record["attempts"])
     counts.update(code for a in record["attempts"] if (code := code_of(a["answer"])))
-    counts.update(
-        {part: len(record[part]) for part in ("attempts", "feed", "exports", "views", "orders")}
-    )
+    parts = ("attempts", "feed", "exports", "views", "orders", "jobs")
+    counts.update({part: len(record[part]) for part in parts})
+    counts["keyed timers"] = sum(line.get("procedure") == "jobs.ring" for line in record["feed"])
     for update in (it for stream in record["streams"] for it in stream["updates"]):
         counts["watch: " + next(filter(update.get, ("ended", "stale", "fresh")), "change")] += 1
     print(dict(counts), "timers:", sum("timer" in line for line in record["feed"]), flush=True)
@@ -921,6 +937,7 @@ def passes(record):
         print("FAILED:", dict(broken))
         return False
     judges = {"bounded reads": judge_views, "watches": judge_watches, "sent calls": judge_exchange}
+    judges |= dict.fromkeys(("inserts", "keyed timers"), judge_inserts)
     caught = [
         any(found == lie for found, _ in judges.get(lie, judge)(copy))
         for lie, copy in doctored(record)
@@ -953,6 +970,7 @@ def main():
         help="call through proxies that fail. With one-address, those reach only a balancer (root)",
     )
     parser.add_argument("--traders", type=int, default=0, help="callers of the example exchange")
+    parser.add_argument("--inserters", type=int, default=0, help="callers of jobs.ts")
     parser.add_argument(
         "--conform",
         action="append",

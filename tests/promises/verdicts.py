@@ -54,9 +54,14 @@ BY_FAULT = {"clocks": ["G17"], "folders": ["G18", "G19"], "lanes": ["G18", "G19"
 # The runs of resizes.py, and the rows that each of its judgements stands for.
 RESIZES = {"slots": [], "relaned": ["--lane-changes", "1", "--partitions", "3"],
            "storefront": ["--through", "proxies", "--watchers", "4", "--traders", "6", "--rate", "100", "--rest", "10", "--restores", "1"],
+           "jobs": ["--inserters", "6", "--watchers", "2", "--rate", "50", "--lane-changes", "0.2", "--restores", "2"],
            "relieved": ["--overload", "45", "--partitions", "4", "--rest", "1e6", "--faults", "calm,calm,calm,kill", "--rate", "50", "--seconds", "100", "--restores", "1"]}
-RESIZE_ROWS = {"service": "N7 N1", "restores": "N2", "restored ids": "N3", "outcomes": "N6 N8", "ids": "N6 G7", "reads": "N8 N6", "order": "N8", "saved": "G20", "refused": "G6",
-               "timers": "N9 N10", "feed": "N17", "exports": "N18 N6 N9", "time": "N19", "bounded reads": "G29", "watches": "G30", "sent calls": "N62"}
+RESIZE_ROWS = {"service": "N7 N1", "restores": "N2 N65", "restored ids": "N3", "outcomes": "N6 N8", "ids": "N6 G7", "reads": "N8 N6", "order": "N8", "saved": "G20", "refused": "G6",
+               "timers": "N9 N10", "feed": "N17", "exports": "N18 N6 N9", "time": "N19", "bounded reads": "G29", "watches": "G30", "sent calls": "N62",
+               "inserts": "N63 N64", "keyed timers": "N64"}
+# The judgements and the rows that only some of those runs have.
+ONLY_IN = {"storefront": ["watches", "sent calls"], "jobs": ["watches", "inserts", "keyed timers"]}
+BY_RESIZE = {"relaned": ["N13", "N14"], "storefront": ["C14"], "relieved": ["N66"]}
 # The groups of directed.py with their cores, the longest first.
 DIRECTED = {"recovery": 4, "fairness": 4, "absence": 2, "outage": 1, "lifetime": 2, "operations": 2, "repeats": 2, "remedies": 2, "versions": 2, "touched": 1,
             "drills": 2, "rejoins": 1, "revivals": 1, "shelved": 3, "drops": 3, "stops": 1, "eras": 1, "deadlines": 1, "backups": 1,
@@ -151,11 +156,13 @@ def read_directed(name, output):
 
 
 def read_resizes(name, output):
-    findings, own_rows = re.findall(r"^BROKEN, ([a-z ]+):", output, re.M), ["N13", "N14"] * name.startswith("relaned")
+    kind = name.split("-")[0]
+    findings, own_rows = re.findall(r"^BROKEN, ([a-z ]+):", output, re.M), BY_RESIZE.get(kind, [])
     if not re.search(r"^(every promise held, and (\d+) of \2 |FAILED)", output, re.M):
         unfinished.append(name)
     else:
-        judged = [rows for judgement, rows in RESIZE_ROWS.items() if name.startswith("storefront") or judgement not in ("watches", "sent calls")]
+        lacked = {judgement for some in ONLY_IN.values() for judgement in some} - set(ONLY_IN.get(kind, []))
+        judged = [rows for judgement, rows in RESIZE_ROWS.items() if judgement not in lacked]
         for row in " ".join([*judged, *own_rows]).split():
             results[row]["held"].append(name)
     for judgement in findings:

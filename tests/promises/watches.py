@@ -28,6 +28,8 @@ class Watcher:
         tags += [f"{{{it}{rng.randrange(n)}}}" for it, n in zip("ftn", (24, 400, 4), strict=True)]
         queue = f"{{q{rng.randrange(self.run.client.queues)}}}/"
         prefixes = [tag + rng.choice(["", "/", "/c", "/s"]) for tag in tags] + [queue, queue + "a"]
+        if self.run.options.inserters:
+            prefixes += [f"{{j{rng.randrange(6)}}}/" + it for it in ("", "q/1/")]
         prefixes = sorted({*prefixes, *busy_tags(self.cluster, rng, 8)})
         stream = {"node": address, "sent": time.monotonic(), "updates": [], "heard_ms": 0}
         end = stream["sent"] + rng.choice([1, 10, 60])
