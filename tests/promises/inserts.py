@@ -88,6 +88,7 @@ def queue_steps(rng, ticket):
             [lock, insert],
             [lock, insert],
             [insert, lock],
+            [lock, (*insert, "/b"), (*insert, "/a"), take],
             [take],
             [take],
             [take, insert, page],
@@ -143,6 +144,16 @@ class Inserters:
             ask(door, "/v1/call", request | {"saved_only": True, "timeout_ms": 3000}, 4)
         for _ in range(1 + (rng.random() < 0.15)):
             self.calls.append(settle(self.run.client.doors, request))
+
+    def read(self, rng):
+        """A page that is narrower than the callers' ranges, or lies beyond their rows."""
+        prefix = f"{{j{rng.randrange(3)}}}/q/" + rng.choice(["", "0/", "1/", "2/", "9/"])
+        page = {"prefix": prefix, "limit": rng.randint(1, 4), "reverse": rng.random() < 0.5}
+        request = {"ranges": [page]} | rng.choice([{}, {"max_age_ms": 60}, {"max_age_ms": 3000}])
+        door = rng.choice(self.run.client.doors())
+        answer = json.loads(ask(door, "/v1/read", request | {"timeout_ms": 500}, 2)[0])
+        if answer["status"] == "committed":
+            self.run.record["job_pages"].append({"page": page, "answer": answer})
 
     def close_gate(self, rng):
         """So that calls abort after their inserts, and timers must be tried again."""
@@ -229,7 +240,7 @@ class Interpreter:
                 for key in keys * (name == "take"):
                     del self.rows[key]
             elif name == "insert":
-                self.rows[a + position] = b
+                self.rows[a + position + c] = b
             elif name in ("grow", "tip"):
                 seen += [self.add(a + position, b)][: name == "grow"]
             elif name == "undo":
@@ -281,8 +292,10 @@ def judge_copy(export, model, firsts, soon):
     if odd := timers_of(export) ^ after.timers.keys():
         yield f"these timers differ: {odd}"
     for repeat in export["repeats"]:
-        if brief(repeat["answer"]) != firsts[repeat["request"]["id"]]:
-            yield f"{repeat}, but the first answer was {firsts[repeat['request']['id']]}"
+        # An imported receipt has the position of its import.
+        first, start = firsts[repeat["request"]["id"]], int(export["is_import"])
+        if brief(repeat["answer"])[start:] != first[start:]:
+            yield f"{repeat}, but the first answer was {first}"
     if found.get(PROBES + export["probe"].get("result", "").split(" ")[0]) != "probe":
         yield f"it lacks the row of {export['probe']}"
     new = [match for key in found.keys() - model.rows.keys() if (match := POSITION.search(key))]
@@ -306,10 +319,18 @@ def judge_inserts(record):
     lines = {position_of(it): it for it in record["feed"] if it.get("procedure", "")[:5] == "jobs."}
     events = [(position, *step) for position, step in steps.items()]
     events += [(position, "ring", None) for position in lines.keys() - steps.keys()]
+    events += [(position_of(it["answer"]), "page", it) for it in record["job_pages"]]
     for kind in ("exports", "restores"):
         events += [((export["epoch"], 2**64), kind, export) for export in record[kind]]
     soon = record["feed"][-1]["time_ms"] + FAR_MS / 2
     for position, kind, subject in sorted(events, key=lambda it: it[0]):
+        if kind == "page":
+            page = subject["page"]
+            keys = model.under(page["prefix"], page["reverse"])[: page["limit"]]
+            rows = [{"key": key, "value": model.rows[key]} for key in keys]
+            if rows != subject["answer"].get("rows", []):
+                yield "inserts", f"{subject}, not {rows}"
+            continue
         if kind == "restores":
             for text in judge_copy(subject, model, firsts, soon):
                 yield "inserts", f"in a copy at {position[0]}, {text}"
@@ -324,7 +345,10 @@ def judge_inserts(record):
         if kind == "call":
             text, (_, code, result) = subject["request"]["args"][0], brief(subject["answer"])
         else:
-            text, code, result = line["args"][0], None, line["result"]
+            # Its result is dropped, so only a key shows the hash in its position.
+            text, code, own = line["args"][0], None, "{:012}.{:07}.".format(*position)
+            keys = (write["key"] for write in line["writes"] if own in write["key"])
+            result = own + next(keys, "0" * 8)[-8:]
             if not line.get("timer") or line["procedure"] != "jobs.ring":
                 yield "inserts", f"nobody sent {line}"
             elif model.sent[text] > 0:
@@ -338,7 +362,7 @@ def judge_inserts(record):
             wanted = None, model.run(text, name[0] if name else "", line.get("time_ms", 0))
         except Closed:
             wanted = "rejected", ""
-        if (code, result) != wanted:
+        if code != wanted[0] or kind == "call" and result != wanted[1]:
             yield "inserts", f"at {position}, {code, result}, not {wanted}: {subject or line}"
         told = dict(before)
         for write in line.get("writes", []):
@@ -383,7 +407,11 @@ def doctored_inserts(record):
     def is_timer(line):
         return is_ring(line) and "from" not in line["args"][0]
 
+    def hide_rows(read):
+        return [read | {"answer": read["answer"] | {"rows": []}}]
+
     yield "inserts", edit("jobs", has_page, hide_page)
+    yield "inserts", edit("job_pages", lambda it: "rows" in it["answer"], hide_rows)
     yield "inserts", edit("feed", is_ring, lambda it: [it | {"writes": it["writes"][1:]}])
     yield "inserts", edit("feed", is_ring, lambda it: [])
     yield "keyed timers", edit("feed", is_timer, again)

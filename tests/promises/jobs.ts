@@ -10,7 +10,7 @@ export function run(args: Args): Bytes {
   for (let rest = args[0]; rest.length > 0; rest = tail(rest)) {
     const step = rest.field(0), name = step.field(0), a = step.field(1), b = step.field(2), c = step.field(3);
     const own = text("%%", a, position());
-    if (name == text("insert")) db.put(own, b);
+    if (name == text("insert")) db.put(text("%%", own, c), b);
     else if (name == text("grow")) note(seen, decimal(db.add(own, b.toNumber())));
     else if (name == text("tip")) db.deposit(own, b.toNumber());
     else if (name == text("undo")) db.remove(own);

@@ -315,6 +315,7 @@ class Run:
             "streams": [],
             "orders": [],
             "jobs": [],
+            "job_pages": [],
         }
 
     def note(self, *event):
@@ -556,7 +557,7 @@ class Run:
         if options.inserters:
             inserters = Inserters(self)
             steps += [inserters.step] * options.inserters
-            steps += [inserters.close_gate, inserters.explain]
+            steps += [inserters.read, inserters.read, inserters.close_gate, inserters.explain]
         if options.through:
             proxies = Proxies(self, options.through == "one-address")
             client.proxies, steps = proxies.addresses, [*steps, proxies.harm]
@@ -919,7 +920,7 @@ def passes(record):
     counts = Counter(event[0] for event in record["events"])
     counts.update(a["answer"]["status"] for a in record["attempts"])
     counts.update(code for a in record["attempts"] if (code := code_of(a["answer"])))
-    parts = ("attempts", "feed", "exports", "views", "orders", "jobs")
+    parts = ("attempts", "feed", "exports", "views", "orders", "jobs", "job_pages")
     counts.update({part: len(record[part]) for part in parts})
     counts["keyed timers"] = sum(line.get("procedure") == "jobs.ring" for line in record["feed"])
     for update in (it for stream in record["streams"] for it in stream["updates"]):
