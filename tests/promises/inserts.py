@@ -5,6 +5,7 @@ runs them by position. It must give every answer and write, and each export's ro
 """
 
 import copy
+import itertools
 import json
 import random
 import re
@@ -219,7 +220,7 @@ class Closed(Exception):
 
 class Interpreter:
     def __init__(self):
-        self.rows, self.timers, self.sent = {}, {}, Counter()
+        self.rows, self.timers, self.sent, self.replaced = {}, {}, Counter(), Counter()
 
     def under(self, prefix, is_reversed=False):
         return sorted((key for key in self.rows if key.startswith(prefix)), reverse=is_reversed)
@@ -250,6 +251,7 @@ class Interpreter:
             elif name in ("count", "fee"):
                 self.add(a, 1)
             elif name in ("set", "arm"):
+                self.replaced[steps_of(a)[0][1]] += a in self.timers
                 self.timers[a] = now_ms + int(b)
             elif name == "cancel":
                 self.timers.pop(a, None)
@@ -258,15 +260,20 @@ class Interpreter:
         return " ".join(seen)
 
     def after_timers(self, soon):
-        """The rows once all due timers have run, with `new` for their positions."""
-        model, number = copy.deepcopy(self), 0
+        """The rows once all due timers have run, with `new` for their positions.
+
+        A timer that another sets again may run before that or not. Here it does not, and
+        `replaced` has the runs that this saves.
+        """
+        model, numbers = copy.deepcopy(self), itertools.count()
         model.rows.pop(GATE, None)
-        due = list(model.sent.elements())
-        while due := due or [it for it, at in model.timers.items() if at < soon][:1]:
-            text, number = due.pop(), number + 1
-            if "from" not in text:
-                del model.timers[text]
-            model.run(text, f"new{number}", 0)
+        model.replaced.clear()
+        for text in self.sent.elements():
+            model.run(text, f"new{next(numbers)}", 0)
+        while due := [it for it, at in model.timers.items() if at < soon]:
+            text = max(due, key=lambda it: "arm" in it)
+            del model.timers[text]
+            model.run(text, f"new{next(numbers)}", 0)
         return model
 
 
@@ -281,6 +288,9 @@ def timers_of(export):
 def judge_copy(export, model, firsts, soon):
     """A restored or imported cluster, in which the due timers have run."""
     after, found = model.after_timers(soon), own_rows(export)
+    for key, saved in after.replaced.items():
+        if 0 < int(found.get(key, 0)) - int(after.rows[key]) <= saved:
+            after.rows[key] = found[key]
 
     def blurred(rows):
         kept = (it for it in rows.items() if not it[0].startswith((RAIDED, GATE, PROBES)))
@@ -402,7 +412,10 @@ def doctored_inserts(record):
         return [export | {"rows": [it for it in export["rows"] if TIMER not in it["key"]]}]
 
     def again(line):
-        return [line, line | {"position": line["position"] | {"index": 2**40}}]
+        return [
+            line,
+            *(line | {"position": line["position"] | {"index": 2**40 + n}} for n in (0, 1)),
+        ]
 
     def is_timer(line):
         return is_ring(line) and "from" not in line["args"][0]

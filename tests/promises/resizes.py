@@ -901,7 +901,7 @@ def doctored(record):
     yield "feed", edit("feed", is_payment, again)
     yield "feed", edit("feed", is_payment, lambda line: [line | {"writes": line["writes"][1:]}])
     yield "time", edit("feed", is_payment, lambda line: [line | {"time_ms": 1}])
-    yield "timers", edit("feed", lambda line: line.get("timer"), again)
+    yield "timers", edit("feed", lambda line: line.get("procedure") == "alarm.ring", again)
     for part in ("exports", "restores"):
         yield part, without(part, "/sum")
         yield part, without(part, "/call/alarm")
@@ -944,6 +944,8 @@ def passes(record):
         for lie, copy in doctored(record)
     ]
     print(f"every promise held, and {sum(caught)} of {len(caught)} doctored records were rejected")
+    if not all(caught):
+        print("not rejected, counting from 0:", [at for at, it in enumerate(caught) if not it])
     return all(caught)
 
 
