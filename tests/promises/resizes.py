@@ -871,7 +871,8 @@ def doctored(record):
         return [line, line | {"position": line["position"] | {"index": 2**40}}]
 
     def is_found(attempt):
-        return "found" in attempt["answer"]
+        """An abort may be known from this look-up alone, so that nothing else contradicts it."""
+        return attempt["answer"].get("found", {}).get("status") == "committed"
 
     def is_payment(line):
         return len(line["writes"]) == 3 and any(w["key"][:2] == "{f" for w in line["writes"])
