@@ -350,3 +350,8 @@ No Rust test has been deleted since `e1107c4f`, and none needed restoring.
 | `resizes.py`: postponed timers, the longer benchmark, old folders by address | No. A timer may only be later, and only with its reason. Folders from a name's earlier life are now in `rejoins` |
 | `cuts.py` skips a log without an end | No. It only deals one fault less, and only with `--change-lanes` |
 | `warm_key_refused` | No. Its verdict is unchanged, and the gate must still have been full |
+
+## Before 0.3.0
+
+**The question,** written before the run: does the release's program keep every promise while nodes fail under load, after the last fixes? The check starts over seventy clusters, and judges waits as well as answers.
+Eight shared cores cannot hold that in the time that is left, so it takes one machine of 32 cores. Each part gets its own cores and network namespace, and each seed runs once.
