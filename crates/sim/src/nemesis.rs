@@ -484,9 +484,15 @@ impl World {
     /// Changes a stored row along with its checksum and its witness. The story must not read it.
     pub fn rot_row(&mut self, node: NodeId, key: &[u8]) {
         assert!(self.can_damage(node), "damaging {node}'s disk is outside the promises");
+        assert!(self.plant_rot(node, key), "{node} has not stored that row");
+    }
+
+    fn plant_rot(&mut self, node: NodeId, key: &[u8]) -> bool {
         let machine = self.machine_mut(node);
-        assert!(machine.state_disk.rot(key), "{node} has not stored that row");
+        let Some(row) = machine.state_disk.rot(key) else { return false };
         (machine.rot, machine.damage) = (Some(Rot::Planted), Some(Damage::Hidden));
+        self.tell_watchers_of_rot(row);
+        true
     }
 
     /// Only a blind key rots along with its checksum, because such a value gives a wrong answer if it
@@ -494,16 +500,14 @@ impl World {
     fn rot(&mut self, node: NodeId, span_us: Micros) {
         let first = self.machine(node).rot.is_none()
             && self.machines.iter().all(|machine| machine.rot.is_none_or(|it| it == Rot::Flipped));
-        let disk = &self.machine(node).state_disk;
-        if first && let Some(tag) = (0..self.scenario.tags).find(|&tag| disk.rot(&blind_key(tag))) {
+        let mut tags = 0..self.scenario.tags;
+        if first && let Some(tag) = tags.find(|&tag| self.plant_rot(node, &blind_key(tag))) {
             // A replay makes the row's later loans again, and reports their digests though it need not send them.
-            let disk = StateDisk::holding(disk.state().rows.clone());
+            let disk = StateDisk::holding(self.machine(node).state_disk.state().rows.clone());
             if let Ok(Some(stored)) = lockstep_executor::stored_watermark(&*disk) {
                 let is_later = |&(of, epoch): &_| of == tag && !stored.covers(epoch);
                 self.has_lent_rot |= self.blind_loans.iter().any(is_later);
             }
-            let machine = self.machine_mut(node);
-            (machine.rot, machine.damage) = (Some(Rot::Planted), Some(Damage::Hidden));
             // A restart empties the cache, which may still hold the right value.
             if self.dice.percent(70) {
                 self.after_on(0, node, Local::Crash { down_us: span_us / 20 });

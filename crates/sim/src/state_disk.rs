@@ -64,6 +64,14 @@ pub struct State {
     pub may_lack_changes_through: Option<Epoch>,
 }
 
+/// A row that has been made to [rot](StateDisk::rot), with its value before and after.
+#[derive(Clone)]
+pub struct RottenRow {
+    pub key: Blob,
+    pub right: Blob,
+    pub wrong: Blob,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Defect {
     /// Every read fails its checksum.
@@ -103,6 +111,19 @@ fn is_row_or_record(key: &[u8]) -> bool {
     key[0] <= 0x80
 }
 
+/// The stored key and value that hold a user's key, alone or in a pack, and then the user's value.
+fn find_row<'a>(rows: &'a Rows, key: &'a [u8]) -> Option<(&'a [u8], &'a [u8], &'a [u8])> {
+    rows.iter().find_map(|(stored_key, stored)| {
+        let stored = &stored[..stored.len().checked_sub(checksum::BYTES)?];
+        if stored_key.ends_with(key) {
+            return Some((&stored_key[..], stored, stored));
+        }
+        stored_key.ends_with(tag_of(key)).then_some(())?;
+        let (_, value) = pack::rows(tag_of(key), stored).find(|row| *row.0 == *key)?;
+        Some((&stored_key[..], stored, value))
+    })
+}
+
 impl State {
     pub const UNTIL_IT_SERVES: Option<Epoch> = Some(Epoch(u64::MAX));
 }
@@ -123,33 +144,29 @@ impl StateDisk {
 
     /// Changes the stored value of a user's key behind the replica's back, if it is stored. The row
     /// gets a fitting checksum and witness, as if it had changed before those were computed.
-    pub fn rot(&self, key: &[u8]) -> bool {
+    pub fn rot(&self, key: &[u8]) -> Option<RottenRow> {
         let rows = self.state().rows.clone();
-        let rotten = |value: &[u8]| Vec::from_iter(value.iter().map(|byte| byte ^ 0x10));
-        let rot = |stored_key: &[u8], stored: &[u8]| {
-            let value = &stored[..stored.len().checked_sub(checksum::BYTES)?];
-            if stored_key.ends_with(key) {
-                return Some(rotten(value));
+        let (stored_key, stored, right) = find_row(&rows, key)?;
+        let wrong = Vec::from_iter(right.iter().map(|byte| byte ^ 0x10));
+        let mut changed = Vec::new();
+        if stored_key.ends_with(key) {
+            changed.clone_from(&wrong);
+        } else {
+            for (other, value) in pack::rows(tag_of(key), stored) {
+                let value = if *other == *key { &wrong } else { value };
+                assert!(pack::push(&mut changed, &other, value, usize::MAX));
             }
-            stored_key.ends_with(tag_of(key)).then_some(())?;
-            pack::rows(tag_of(key), value).find(|row| *row.0 == *key)?;
-            let mut pack = Vec::new();
-            for (other, value) in pack::rows(tag_of(key), value) {
-                let value = if *other == *key { rotten(value) } else { value.to_vec() };
-                assert!(pack::push(&mut pack, &other, &value, usize::MAX));
-            }
-            Some(pack)
-        };
-        let Some((key, value)) = rows.iter().find_map(|(key, it)| Some((key, rot(key, it)?)))
-        else {
-            return false;
-        };
-        let stored = checksum::add(key, &value);
+        }
+        let stored = checksum::add(stored_key, &changed);
         let copy = StateDisk::holding(rows.clone());
-        let mut write = [(&key[..], Some(&stored[..]))].into_iter();
+        let mut write = [(stored_key, Some(&stored[..]))].into_iter();
         Witnessed::<dyn StateStore>(copy.clone()).commit(&mut write).expect("the copy is sound");
         self.state().rows = copy.state().rows.clone();
-        true
+        Some(RottenRow { key: key.into(), right: right.into(), wrong: wrong.into() })
+    }
+
+    pub fn holds(&self, rotten: &RottenRow) -> bool {
+        find_row(&self.state().rows, &rotten.key).is_some_and(|(.., value)| *value == *rotten.wrong)
     }
 
     /// Removes any one stored key, if there are any.

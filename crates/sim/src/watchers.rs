@@ -2,12 +2,15 @@
 //!
 //! Each caller applies its updates to a map of its own, which must then equal the oracle's rows at the update's epoch.
 //! At the end, every watch whose replica still says that it is in touch must have caught up.
+//!
+//! No promise covers a row that has rotted along with its checksum. So a replica whose store holds one may show that one
+//! wrong value in place of the right one. Once it has given up that store, no watch may go on from the wrong value.
 
 use std::collections::BTreeMap;
 
 use lockstep_api::{WatchUpdate, WatchUpdates};
 use lockstep_model::{
-    Blob, Epoch, NodeId, Tenant, Zone,
+    Blob, Epoch, Event as Counted, NodeId, Tenant, Zone,
     txn::Access,
     watch::{Reply, Request, StreamId},
 };
@@ -17,6 +20,7 @@ use crate::{
     MS, Micros, SECOND, Seen,
     machine::Input,
     reads::draw_read,
+    state_disk::RottenRow,
     streams::Stream,
     world::{Event, World},
 };
@@ -31,6 +35,7 @@ pub struct Watchers {
     calls: Vec<WatchCall>,
     /// Those that the random callers still use.
     in_use: Vec<StreamId>,
+    rotten: Option<RottenRow>,
 }
 
 pub struct WatchCall {
@@ -41,6 +46,8 @@ pub struct WatchCall {
     unread_bytes: Option<usize>,
     pub watches: BTreeMap<u64, Watched>,
     last_id: u64,
+    /// If it was open while its replica's store held the rotten row: how many state transfers the replica had begun then.
+    met_rot_after: Option<u64>,
 }
 
 pub struct Watched {
@@ -57,12 +64,42 @@ impl World {
     /// A replica that is down never replies.
     pub fn open_watch_call(&mut self, tenant: Tenant, replica: NodeId) -> StreamId {
         let stream = StreamId(self.watchers.calls.len() as u64);
-        let (is_closed, unread_bytes, watches, last_id) = Default::default();
-        let call =
-            WatchCall { replica, is_closed, heard_at: self.now, unread_bytes, watches, last_id };
-        self.watchers.calls.push(call);
+        self.watchers.calls.push(WatchCall {
+            replica,
+            is_closed: false,
+            heard_at: self.now,
+            unread_bytes: None,
+            watches: BTreeMap::new(),
+            last_id: 0,
+            met_rot_after: None,
+        });
+        self.note_rot_under(stream);
         self.ask_watched(stream, Request::Open(tenant, Default::default()));
         stream
+    }
+
+    pub(crate) fn tell_watchers_of_rot(&mut self, row: RottenRow) {
+        self.watchers.rotten = Some(row);
+        (0..self.watchers.calls.len() as u64).for_each(|it| self.note_rot_under(StreamId(it)));
+    }
+
+    fn note_rot_under(&mut self, stream: StreamId) {
+        let replica = self.watch_call(stream).replica;
+        let disk = &self.machine(replica).state_disk;
+        if self.watchers.rotten.as_ref().is_some_and(|it| disk.holds(it)) {
+            self.call_mut(stream).met_rot_after = Some(self.transfers_begun(replica));
+        }
+    }
+
+    fn transfers_begun(&self, replica: NodeId) -> u64 {
+        self.machine(replica).counters(self.now).get(Counted::TransferStarted)
+    }
+
+    /// The rotten row, if the call's replica has had it in its store, and has not begun to fetch another since.
+    fn rot_under(&self, stream: StreamId) -> Option<&RottenRow> {
+        let WatchCall { replica, met_rot_after, .. } = *self.watch_call(stream);
+        let is_unrepaired = met_rot_after.is_some_and(|it| it == self.transfers_begun(replica));
+        self.watchers.rotten.as_ref().filter(|_| is_unrepaired)
     }
 
     pub fn watch_call(&self, stream: StreamId) -> &WatchCall {
@@ -165,6 +202,15 @@ impl World {
         for update in WatchUpdates::decode(&encoded[..]).expect("it is the API's form").updates {
             update.ids.iter().for_each(|&id| self.check_update(stream, id, &update));
         }
+        // Even an empty message tells the caller that its rows are still good.
+        if let Some(RottenRow { key, wrong, .. }) = &self.watchers.rotten
+            && let WatchCall { replica, watches, met_rot_after: Some(_), .. } =
+                self.watch_call(stream)
+            && watches.values().any(|it| it.ended.is_none() && it.rows.get(key) == Some(wrong))
+        {
+            let is_excused = self.rot_under(stream).is_some();
+            assert!(is_excused, "{replica} was repaired, but a watch keeps the rotten {key}");
+        }
     }
 
     fn check_update(&mut self, stream: StreamId, id: u64, update: &WatchUpdate) {
@@ -195,7 +241,12 @@ impl World {
             watch.rows.remove(&Blob::from(&key[..]));
         }
         watch.rows.extend(update.rows.iter().map(|it| (it.key[..].into(), it.value[..].into())));
-        let (seen, expected) = (watch.rows.clone(), self.rows_at(&prefix, epoch));
+        let (mut seen, expected) = (watch.rows.clone(), self.rows_at(&prefix, epoch));
+        if let Some(RottenRow { key, right, wrong }) = self.rot_under(stream)
+            && let Some(value) = seen.get_mut(key).filter(|it| *it == wrong)
+        {
+            value.clone_from(right);
+        }
         assert!(seen == expected, "{prefix} at epoch {epoch} has {seen:?}, and not {expected:?}");
     }
 

@@ -1,8 +1,8 @@
 //! Watches at the replicas. The world checks the rows after every update, so these stories say which updates come, and when.
 
 use lockstep_model::{
-    Epoch, Event, NodeId, Slot, Tenant, Zone,
-    txn::{Draft, Mutation, Op},
+    Blob, Epoch, Event, NodeId, Slot, Tenant, Zone,
+    txn::{Access, Draft, Mutation, Op},
     watch::StreamId,
 };
 use lockstep_sequencer::Wait;
@@ -173,4 +173,33 @@ fn watches_begin_though_the_rows_of_each_overfill_the_cache() {
     let ids = tags.map(|tag| market.world.add_watch(call, tag));
     market.world.run_for(3 * SECOND);
     assert_eq!(ids.map(|id| market.world.watch_call(call).watches[&id].rows.len()), [20; 3]);
+}
+
+/// No promise covers the wrong value. But the repair must end it, though nobody writes that row again.
+#[test]
+fn a_watch_that_shows_a_rotten_row_ends_with_the_repair_and_the_next_is_right() {
+    let mut market = Market::open();
+    let (rotten, key) = (NodeId::Replica(WALLETS, Zone(1)), format!("{}0", market.wallets));
+    let shows_right_value = |market: &Market, (call, id): Watch| {
+        *market.world.watch_call(call).watches[&id].rows[&Blob::from(&key[..])] == *b"open"
+    };
+    market.world.run_for(12 * SECOND);
+    market.world.rot_row(rotten, key.as_bytes());
+    market.world.crash(rotten, MS);
+    market.world.run_for(2 * SECOND);
+    let misled = market.watch(rotten, &key);
+    assert!(!shows_right_value(&market, misled));
+
+    market.world.expect_wrong_loan(SECOND);
+    let mutations = vec![Mutation::Put(format!("{}0", market.offers).into(), "sold".into())];
+    let (accesses, op) = (vec![Access::read(&key[..])], Op::Update { checks: vec![], mutations });
+    let borrower = market.world.seal(Draft { id: None, accesses, op });
+    market.world.submit(VIA, &borrower, Wait::Outcome, SECOND);
+    market.world.demand("the replica has fetched state", |world| {
+        let status = world.replica_status(rotten);
+        status.is_some_and(|it| it.serving && it.counters.get(Event::TransferFinished) > 0)
+    });
+    assert!(market.world.watch_call(misled.0).is_closed);
+    let next = market.watch(rotten, &key);
+    assert!(shows_right_value(&market, next));
 }
