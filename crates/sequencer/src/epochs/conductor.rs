@@ -31,9 +31,9 @@ pub struct Conductor {
 struct Steps {
     /// The epochs of the last ones, newest first.
     ordered: Vec<Epoch>,
-    /// The last that any replica of the source, and of the target, has finished.
-    finished: [Epoch; 2],
-    /// When either last changed. Open steps may have to finish in turn, and all before the next is ordered.
+    /// Of the source and of the target: the last that one replica has finished, and the last that a majority has.
+    finished: [[Epoch; 2]; 2],
+    /// When any last changed. Open steps may have to finish in turn, and all before the next is ordered.
     advanced_at: Time,
 }
 
@@ -114,14 +114,13 @@ impl Conductor {
     }
 
     fn next(&mut self, active: &Move, context: &Context) -> Option<Next> {
-        let reported = [active.source, active.target]
-            .map(|it| self.wishes_for(active, it).map(|wish| wish.after).max().unwrap_or_default());
+        let reported = [active.source, active.target].map(|it| self.finished(active, it));
         let steps = self.stepped.entry(active.id).or_insert_with(|| Steps {
             ordered: vec![Epoch(0); context.tuning.sequencer.ordering.max_open_steps],
             finished: reported,
             advanced_at: context.now,
         });
-        for (finished, reported) in steps.finished.iter_mut().zip(reported) {
+        for (finished, reported) in steps.finished.iter_mut().flatten().zip(reported.concat()) {
             if reported > *finished {
                 (*finished, steps.advanced_at) = (reported, context.now);
             }
@@ -146,6 +145,12 @@ impl Conductor {
             }
             (Phase::Switched, ..) => None,
         }
+    }
+
+    /// The last step that the partition's quickest replica has reported, and the same for the second.
+    fn finished(&self, active: &Move, partition: PartitionId) -> [Epoch; 2] {
+        let each = self.wishes_for(active, partition).map(|wish| wish.after);
+        each.fold([Epoch(0); 2], |[first, second], it| [first.max(it), second.max(first.min(it))])
     }
 
     fn wishes_for(&self, active: &Move, partition: PartitionId) -> impl Iterator<Item = &Wish> {
@@ -185,23 +190,38 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_move_lapses_only_once_its_open_steps_have_stopped_finishing() {
+    /// The target's replicas report these steps, two thirds of the timeout apart. Gives the first report after which the
+    /// move is cancelled. The source has no room for another page, so it has no wish.
+    fn lapse_after(reports: &[[u64; 3]]) -> Option<usize> {
         let (me, topology) =
             (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 2, lanes: 1 });
         let mut context = Context::new(me, topology, Settings::default(), 1, Time::default());
         let (mut config, target) = (Config::first(topology).next(), PartitionId(1));
         let id = config.begin_move([Slot(0)].into_iter().collect(), target, 512);
         let mut conductor = Conductor::default();
-        // The source has no room for another page, so only the target has a wish.
-        let mut cancels_after = |finished| {
+        reports.iter().position(|finished| {
             context.now = context.now + context.tuning.sequencer.ordering.move_timeout * 2 / 3;
-            let (phase, after) = (Phase::Copying, Epoch(finished));
-            let moves = vec![Wish { id, phase, after, next: Next::Step, may_overlap: true }];
-            conductor.hear((target, Zone(0)), Wishes { moves, ..Wishes::default() }, context.now);
+            for (zone, &finished) in Zone::ALL.into_iter().zip(finished) {
+                let (phase, after) = (Phase::Copying, Epoch(finished));
+                let moves = vec![Wish { id, phase, after, next: Next::Step, may_overlap: true }];
+                conductor.hear((target, zone), Wishes { moves, ..Wishes::default() }, context.now);
+            }
             conductor.decide(&config, &context).1.is_some()
-        };
-        let cancellations = [1, 2, 3, 4, 4, 4].map(&mut cancels_after);
-        assert_eq!(cancellations, [false, false, false, false, false, true]);
+        })
+    }
+
+    #[test]
+    fn a_move_lapses_only_once_its_open_steps_have_stopped_finishing() {
+        assert_eq!(lapse_after(&[1, 2, 3, 4, 4, 4].map(|it| [it, 0, 0])), Some(5));
+    }
+
+    #[test]
+    fn a_move_does_not_lapse_while_the_second_replica_catches_up() {
+        assert_eq!(lapse_after(&[1, 2, 3, 4, 4, 4].map(|it| [0, 4, it])), Some(5));
+    }
+
+    #[test]
+    fn the_third_replica_puts_off_no_lapse() {
+        assert_eq!(lapse_after(&[1, 2, 3, 4].map(|it| [it, 4, 4])), Some(2));
     }
 }
