@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_model::{
-    Blob, Config, Epoch, NodeId, PartitionId, Slot, SlotSet, Zone,
+    Blob, Config, Epoch, NodeId, PartitionId, Settings, Slot, SlotSet, Zone,
     log::EpochRecord,
     message::Watermark,
     moves::{Cause, Move, MoveId, Phase},
     resize::{Goal, Mover, Pace, Step},
     slice::LoanId,
+    tuning::Tuning,
 };
 
 use crate::{
@@ -21,8 +22,8 @@ use crate::{
     world::{Event, World},
 };
 
-/// A longer wait for a step is a stall, however many pages there are.
-const MAX_STEP_US: Micros = 50 * MS;
+/// A longer wait for a page is a stall, however many there are, unless it [waits for memory](World::max_step_us).
+pub const MAX_STEP_US: Micros = 50 * MS;
 /// What a page counts for a row, beside its key and value.
 const ITEM_BYTES: usize = 32;
 
@@ -39,6 +40,8 @@ pub struct Movers {
     /// By move: the bulk rows' size when it began, if the world had healed by then.
     bulk_bytes_at_start: BTreeMap<MoveId, usize>,
     last_step_at: Micros,
+    /// Set once the load alone may have made a move of bulk rows lapse.
+    rests_load: bool,
     removed: BTreeSet<PartitionId>,
     /// By target and epoch: the size of the largest page that has been sent or offered.
     page_bytes: BTreeMap<(PartitionId, Epoch), usize>,
@@ -55,6 +58,7 @@ impl Movers {
             bulk_copies: 1,
             bulk_bytes_at_start: BTreeMap::new(),
             last_step_at: 0,
+            rests_load: false,
             removed: BTreeSet::new(),
             page_bytes: BTreeMap::new(),
         }
@@ -155,25 +159,18 @@ impl World {
             // This voids any proposal that is still on its way.
             let version = self.config().version;
             self.resize(topology.partitions, pace);
-            self.demand_by(
-                World::clock_for_moves,
-                "the cluster has grown to its full size",
-                |world| {
-                    if world.config().version == version {
-                        world.edit_config(
-                            topology.sequencers().next().expect("there is one"),
-                            |_| {},
-                        );
-                    }
-                    let is_full = world.config().version > version
-                        && world.config().placement.topology() == topology;
-                    let is_done = is_full && world.resize_result() == Some(&Step::Done);
-                    if !is_done && world.resize_result().is_some() {
-                        world.resize(topology.partitions, pace);
-                    }
-                    is_done
-                },
-            );
+            self.demand_of_moves("the cluster has grown to its full size", |world| {
+                if world.config().version == version {
+                    world.edit_config(topology.sequencers().next().expect("there is one"), |_| {});
+                }
+                let is_full = world.config().version > version
+                    && world.config().placement.topology() == topology;
+                let is_done = is_full && world.resize_result() == Some(&Step::Done);
+                if !is_done && world.resize_result().is_some() {
+                    world.resize(topology.partitions, pace);
+                }
+                is_done
+            });
         }
     }
 
@@ -256,6 +253,7 @@ impl World {
             self.notice_step();
         }
         let config = self.log_history.config_at(record.epoch);
+        let last_cancelled = config.moves.last_cancelled;
         let is_new_phase = |it: &Move| record.config_change.is_some() && it.since == config.version;
         let acting = config
             .moves
@@ -267,7 +265,7 @@ impl World {
         {
             if is_new_phase {
                 tracing::info!("epoch {} has {acting:?}", record.epoch);
-                self.notice_phase(&acting);
+                self.notice_phase(&acting, last_cancelled == Some((acting.id, Cause::Lapsed)));
                 self.tally.seen[Seen::MoveSwitched] += u64::from(acting.phase == Phase::Switched);
                 self.tally.seen[Seen::MoveCancelled] += u64::from(acting.phase == Phase::Cancelled);
             }
@@ -310,23 +308,43 @@ impl World {
         let gap_us = self.now - std::mem::replace(&mut self.movers.last_step_at, self.now);
         let steps = || 2 * self.movers.bulk_copies * self.bulk_bytes() / self.max_page_bytes();
         if self.healed && self.movers.bulk_steps.0 < steps() {
+            let excused_us = gap_us.min(self.max_step_us());
             let (steps, took_us) = &mut self.movers.bulk_steps;
-            (*steps, *took_us) = (*steps + 1, *took_us + gap_us.min(MAX_STEP_US));
+            (*steps, *took_us) = (*steps + 1, *took_us + excused_us);
         }
+    }
+
+    /// Where half of a sent log or of an inbox cannot hold the pages of the open steps, those go one at a time. Each then
+    /// waits for a report that frees its room or asks for it again, and the next step can wait for them all.
+    fn max_step_us(&self) -> Micros {
+        let Settings { memory, report_interval, .. } = &self.scenario.settings;
+        let open_steps = self.tuning().sequencer.ordering.max_open_steps;
+        let room_bytes = memory.sent_log_bytes.min(memory.inbox_bytes) / 2;
+        let reports = if room_bytes < open_steps * self.max_page_bytes() { open_steps } else { 0 };
+        MAX_STEP_US + reports as Micros * report_interval.as_micros() as Micros
     }
 
     /// A page holds all that was written since the last, and bulk rows can take the target longer than a seed's
     /// shrunken timeout. So they are copied once more if a move was cancelled that they were added to, or that met faults.
-    fn notice_phase(&mut self, acting: &Move) {
+    ///
+    /// That timeout can also be shorter than a source may wait for the checkpoints that free its sent log of the load's
+    /// loans. Among thousands of steps, one then lapses. That is excused once, and the load rests for the next copy.
+    fn notice_phase(&mut self, acting: &Move, has_lapsed: bool) {
         if !self.healed {
             return;
         }
         let bytes = self.bulk_bytes();
-        let Movers { bulk_copies, bulk_bytes_at_start, .. } = &mut self.movers;
+        let Tuning { sequencer, executor, .. } = self.tuning();
+        let is_hasty = sequencer.ordering.move_timeout < executor.receiver_stalled_after;
+        let has_bulk = bytes > 0 && acting.slots.contains(Slot::of_key(BULK_PREFIX.as_bytes()));
+        let Movers { bulk_copies, bulk_bytes_at_start, rests_load, .. } = &mut self.movers;
         match acting.phase {
             Phase::Copying => _ = bulk_bytes_at_start.insert(acting.id, bytes),
             Phase::Cancelled if bulk_bytes_at_start.get(&acting.id) != Some(&bytes) => {
                 *bulk_copies += 1
+            }
+            Phase::Cancelled if has_lapsed && is_hasty && has_bulk && !*rests_load => {
+                (*bulk_copies, *rests_load) = (*bulk_copies + 1, true)
             }
             _ => {}
         }
@@ -335,9 +353,14 @@ impl World {
     /// As pages count them.
     fn bulk_bytes(&self) -> usize {
         let page_bytes = self.max_page_bytes();
+        self.bulk_rows()
+            .map(|(key, value)| page_bytes.min(key.len() + value.len() + ITEM_BYTES))
+            .sum()
+    }
+
+    pub(crate) fn bulk_rows(&self) -> impl Iterator<Item = (&Blob, &Blob)> {
         let rows = self.oracle.rows().range(Blob::from(BULK_PREFIX)..);
-        let bulk = rows.take_while(|(key, _)| key.starts_with(BULK_PREFIX.as_bytes()));
-        bulk.map(|(key, value)| page_bytes.min(key.len() + value.len() + ITEM_BYTES)).sum()
+        rows.take_while(|(key, _)| key.starts_with(BULK_PREFIX.as_bytes()))
     }
 
     /// It stands still while the pages of bulk rows are moving.
@@ -345,10 +368,22 @@ impl World {
         self.now - self.movers.bulk_steps.1
     }
 
+    fn demand_of_moves(&mut self, what: &str, mut holds: impl FnMut(&mut World) -> bool) {
+        self.demand_by(World::clock_for_moves, what, |world| {
+            world.clients.is_resting = world.movers.rests_load;
+            holds(world)
+        });
+        self.clients.is_resting = false;
+    }
+
+    fn tuning(&self) -> Tuning {
+        Tuning::derive(&self.scenario.settings).expect("the settings are valid")
+    }
+
     /// Moves need no operator to end, and leave nothing behind.
     pub fn demand_end_of_moves(&mut self) {
         let what = "every move has ended, and no replica has rows of another's slots";
-        self.demand_by(World::clock_for_moves, what, |world| {
+        self.demand_of_moves(what, |world| {
             let is_clean = |node| {
                 world.has_rot(node)
                     || world.replica_status(node).is_some_and(|it| !it.has_foreign_rows)

@@ -22,7 +22,7 @@ use lockstep_executor::query::{
 use lockstep_model::{
     Epoch, Event as Counted, NodeId, PartitionId, Position, Slot, Zone, change_log::ChangeLog,
 };
-use lockstep_portable::{SlotPage, SnapshotHead, blocks, unpack};
+use lockstep_portable::{Row, SlotPage, SnapshotHead, blocks, unpack};
 pub use past::{Effect, Past};
 pub use uploads::Step;
 use uploads::Uploads;
@@ -31,6 +31,8 @@ use crate::{
     MS, Micros, SECOND, Scenario, Seen,
     dice::Dice,
     machine::Input,
+    moves::MAX_STEP_US,
+    workload::BULK_PREFIX,
     world::{World, group_of},
 };
 
@@ -54,6 +56,26 @@ pub struct Backups {
     pub pauses_load: bool,
     /// From then on, those who copy a snapshot take no rests within it, which would count against the replicas.
     hurry_at: Micros,
+    bulk_pages: BulkPages,
+}
+
+/// Bulk rows do not shrink with a seed's pages, so a snapshot of them takes hundreds of the smallest.
+#[derive(Default)]
+struct BulkPages {
+    /// How many more of those rows the final demands wait for.
+    rows_left: usize,
+    last_at: Micros,
+    took_us: Micros,
+}
+
+impl BulkPages {
+    fn count(&mut self, rows: &[Row], now: Micros) {
+        let bulk = rows.iter().filter(|it| it.key.starts_with(BULK_PREFIX.as_bytes())).count();
+        if bulk > 0 && self.rows_left > 0 {
+            self.rows_left = self.rows_left.saturating_sub(bulk);
+            self.took_us += (now - std::mem::replace(&mut self.last_at, now)).min(MAX_STEP_US);
+        }
+    }
 }
 
 struct Reader {
@@ -100,6 +122,7 @@ impl Backups {
             ledger: Ledger::default(),
             pauses_load: false,
             hurry_at: Micros::MAX,
+            bulk_pages: BulkPages::default(),
             hosts: BTreeMap::new(),
             read: vec![Vec::new(); scenario.topology.partitions.into()],
         }
@@ -235,7 +258,9 @@ impl World {
                     Some(Copying { lease, epoch, head, ranges, cursor, builds_read, found }.into());
             }
             (Ok(Reply::SnapshotPage(page)), Some(mut copying)) => {
+                let known = copying.found.rows.len();
                 copying.take(&page.data, page.cursor);
+                self.backups.bulk_pages.count(&copying.found.rows[known..], self.now);
                 *slot = Some(copying);
             }
             (Ok(Reply::Closed), Some(copying)) => {
@@ -281,14 +306,17 @@ impl World {
         let head = self.head();
         let what = "every partition has given its changes and a snapshot";
         self.backups.hurry_at = self.now + 15 * SECOND;
+        // Those of the snapshot that is under way, and of a fresh one.
+        let rows_left = 2 * self.bulk_rows().count();
+        self.backups.bulk_pages = BulkPages { rows_left, last_at: self.now, took_us: 0 };
         for stage in self.stages() {
             // The snapshot that is under way comes to its end first.
-            self.demand(what, |world| {
+            self.demand_by(World::clock_for_snapshots, what, |world| {
                 world.has_followed(stage)
                     && world.copies().all(|it| it.0.is_none_or(|it| it >= head))
             });
         }
-        self.demand(what, |world| {
+        self.demand_by(World::clock_for_snapshots, what, |world| {
             world.has_followed(head) && world.copies().all(|(_, checked)| checked >= Some(head))
         });
         self.backups.hurry_at = Micros::MAX;
@@ -300,6 +328,11 @@ impl World {
             self.demand_claims(head);
             self.check_restores();
         }
+    }
+
+    /// It stands still while the pages of bulk rows are coming.
+    fn clock_for_snapshots(&self) -> Micros {
+        self.now - self.backups.bulk_pages.took_us
     }
 
     /// A backlog in tiny pages takes as long as it is long, whatever the replicas do. So it is demanded in stages, which
