@@ -60,9 +60,33 @@ Here each page was a row of 256 KB, which overfilled a sent log of 5 KB, so the 
 A step that the source or the target reports as finished now counts as progress too. A real cluster, with 60 s, would have needed steps of 15 s. Test: `a_move_lapses_only_once_its_open_steps_have_stopped_finishing`.
 A story with slow disks was tried first. It told the two rules apart only between 65 and 70 ms a sync, so any change of the draws would have broken it.
 
-**262000091 still fails,** with and without that fix, and gives no wrong answer. The check's reader was copying a snapshot of about 16,000 bulk rows, in the smallest pages, when the faults ended.
+**262000091 failed** with and without that fix, and gave no wrong answer. The check's reader was copying a snapshot of about 16,000 bulk rows, in the smallest pages, when the faults ended.
 It took 802 more pages and most of the 30 s, with no refusal, and the fresh snapshot that is due next had got to page 225. So the check is at fault: it allows one limit for two snapshots of any size.
-It already waits for the older one separately where a backlog has stages. It should count the pages of bulk rows, as it does for moves.
+It already waits for the older one separately where a backlog has stages. It now counts the pages of bulk rows, as it does for moves: up to 50 ms each, for two snapshots.
+
+## Five seeds of 0.3
+
+| Seeds | Cause | Who was wrong |
+|---|---|---|
+| 320000425, 320000745 | a watch showed a row that had rotted along with its checksum | the check |
+| 320001928 | steps of 85 ms, where the check allowed 50 | the check |
+| 320001533 | slow steps, and moves that lapsed | both |
+| 315000101 | tiny pages, on an earlier build. It passes on these draws with the old check too, so it was not traced again | |
+
+**The rotten row.** The guarantees assume that damage shows as a bad checksum or an older copy. The other checks avoid such a row by never reading it, but a watch of a whole tag does.
+The watch does not stay wrong: every repair takes the replica out of its running phase or drops its core, and either ends its streams. The clients then ask for a fresh copy. Until something finds the row, the watch shows it, as a read would.
+The check now allows that one value in place of the one that rotted, on calls that were open while their replica's store held it. Once that replica fetches state, not even an empty message may follow.
+Test: `a_watch_that_shows_a_rotten_row…`.
+
+**Slow steps.** Both seeds move bulk rows in pages of 512 bytes. In 320001928 the sent log holds 3.4 KB, so each page waits for the last, and the move made a steady 12 steps a second.
+In 320001533 the inbox holds 560 bytes, so the trailing replicas ask for each page in turn, and take about 200 ms for it. In such seeds a step may now take four report intervals more. The number of steps is bounded as before.
+
+**The lapses.** 320001533 has a move timeout of 0.5 s. Its target's active replica had finished the last step, and the other two were finishing one every 200 ms when the move lapsed. The fix for 240002058 counted only a partition's quickest replica, though the next step needs two.
+The second replica's steps now count too. Test: `a_move_does_not_lapse_while_the_second_replica_catches_up`.
+
+The move still lapsed with that fix, at 17.9 s and at 83 s. A source asks for no step while its sent log is over half full, and the load's loans fill this one of 64 KB. Freeing it takes the receivers' vouching, checkpoints and reports, which is about 0.5 s here.
+The sent log itself waits 30 report intervals before it calls a receiver stalled, and a real move waits 600. So where a seed's timeout is under 30, the check excuses one lapse of the bulk rows' move, and the load rests for the next copy.
+A higher floor for the timeout would have left few seeds with a lapse amid their faults.
 
 ## A review of the checks that allow more
 

@@ -191,7 +191,9 @@ fn a_watch_that_shows_a_rotten_row_ends_with_the_repair_and_the_next_is_right() 
     assert!(!shows_right_value(&market, misled));
 
     market.world.expect_wrong_loan(SECOND);
-    let mutations = vec![Mutation::Put(format!("{}0", market.offers).into(), "sold".into())];
+    // With the more keys, the shop's partition hosts it.
+    let sell = |offer| Mutation::Put(format!("{}{offer}", market.offers).into(), "sold".into());
+    let mutations = Vec::from_iter((0..5).map(sell));
     let (accesses, op) = (vec![Access::read(&key[..])], Op::Update { checks: vec![], mutations });
     let borrower = market.world.seal(Draft { id: None, accesses, op });
     market.world.submit(VIA, &borrower, Wait::Outcome, SECOND);
