@@ -71,7 +71,7 @@ It already waits for the older one separately where a backlog has stages. It now
 | 320000425, 320000745 | a watch showed a row that had rotted along with its checksum | the check |
 | 320001928 | steps of 85 ms, where the check allowed 50 | the check |
 | 320001533 | slow steps, and moves that lapsed | both |
-| 315000101 | tiny pages, on an earlier build. It passes on these draws with the old check too, so it was not traced again | |
+| 315000101 | thousands of records, at three steps a second. It no longer failed on its own draws, so it was traced with `SIM_REDRAW=4` | the check |
 
 **The rotten row.** The guarantees assume that damage shows as a bad checksum or an older copy. The other checks avoid such a row by never reading it, but a watch of a whole tag does.
 The watch does not stay wrong: every repair takes the replica out of its running phase or drops its core, and either ends its streams. The clients then ask for a fresh copy. Until something finds the row, the watch shows it, as a read would.
@@ -80,6 +80,9 @@ Test: `a_watch_that_shows_a_rotten_row…`.
 
 **Slow steps.** Both seeds move bulk rows in pages of 512 bytes. In 320001928 the sent log holds 3.4 KB, so each page waits for the last, and the move made a steady 12 steps a second.
 In 320001533 the inbox holds 560 bytes, so the trailing replicas ask for each page in turn, and take about 200 ms for it. In such seeds a step may now take four report intervals more. The number of steps is bounded as before.
+
+**Records.** 315000101 has no bulk rows, but a thousand requests a second, whose ended records move in pages of 1 KB. Each page also carries what was written since the last, which overfills a sent log of 3 KB, so the next waits for the target's checkpoints.
+The moves advanced steadily, and ended after 193 steps and 62 s. Where steps wait for memory, the check now counts the pages of the records made before the healing, and allows 30 report intervals after such a page. A move that never converges still runs out of steps.
 
 **The lapses.** 320001533 has a move timeout of 0.5 s. Its target's active replica had finished the last step, and the other two were finishing one every 200 ms when the move lapsed. The fix for 240002058 counted only a partition's quickest replica, though the next step needs two.
 The second replica's steps now count too. Test: `a_move_does_not_lapse_while_the_second_replica_catches_up`.

@@ -22,7 +22,7 @@ use crate::{
     world::{Event, World},
 };
 
-/// A longer wait for a page is a stall, however many there are, unless it [waits for memory](World::max_step_us).
+/// A longer wait for a page is a stall, however many there are, unless it [waits for memory](World::wait_for_memory_us).
 pub const MAX_STEP_US: Micros = 50 * MS;
 /// What a page counts for a row, beside its key and value.
 const ITEM_BYTES: usize = 32;
@@ -33,9 +33,13 @@ pub struct Movers {
     mover: Option<Mover>,
     ended: Option<Step>,
     has_resized: bool,
-    /// The steps since the healing that the bulk rows account for, and the time that they took.
-    bulk_steps: (usize, Micros),
-    /// How often those rows may be copied and purged.
+    /// The steps since the healing that the data accounts for, and the time that they took.
+    excused_steps: (usize, Micros),
+    /// As of the first step after the healing.
+    record_bytes_at_healing: Option<usize>,
+    /// Whether a page since the last step was larger than half of the sent log.
+    has_overfilled: bool,
+    /// How often the bulk rows may be copied and purged.
     bulk_copies: usize,
     /// By move: the bulk rows' size when it began, if the world had healed by then.
     bulk_bytes_at_start: BTreeMap<MoveId, usize>,
@@ -54,7 +58,9 @@ impl Movers {
             mover: None,
             ended: None,
             has_resized: false,
-            bulk_steps: (0, 0),
+            excused_steps: (0, 0),
+            record_bytes_at_healing: None,
+            has_overfilled: false,
             bulk_copies: 1,
             bulk_bytes_at_start: BTreeMap::new(),
             last_step_at: 0,
@@ -300,28 +306,43 @@ impl World {
         if let Some(&Move { target, .. }) = self.move_of_page(id) {
             let largest = self.movers.page_bytes.entry((target, id.epoch)).or_default();
             *largest = bytes.max(*largest);
+            self.movers.has_overfilled |= bytes > self.scenario.settings.memory.sent_log_bytes / 2;
         }
     }
 
     /// Bulk rows do not shrink with a seed's pages, and take thousands of the smallest: to copy, and again to purge.
+    /// Where steps wait for memory, the records count too: those made before the healing, which may move twice.
     fn notice_step(&mut self) {
         let gap_us = self.now - std::mem::replace(&mut self.movers.last_step_at, self.now);
-        let steps = || 2 * self.movers.bulk_copies * self.bulk_bytes() / self.max_page_bytes();
-        if self.healed && self.movers.bulk_steps.0 < steps() {
-            let excused_us = gap_us.min(self.max_step_us());
-            let (steps, took_us) = &mut self.movers.bulk_steps;
-            (*steps, *took_us) = (*steps + 1, *took_us + excused_us);
+        let has_overfilled = std::mem::take(&mut self.movers.has_overfilled);
+        if !self.healed {
+            return;
+        }
+        let made =
+            *self.movers.record_bytes_at_healing.get_or_insert(self.oracle.made_record_bytes);
+        let wait_us = self.wait_for_memory_us(has_overfilled);
+        let bytes =
+            self.movers.bulk_copies * self.bulk_bytes() + if wait_us > 0 { made } else { 0 };
+        if self.movers.excused_steps.0 < 2 * bytes / self.max_page_bytes() {
+            let (steps, took_us) = &mut self.movers.excused_steps;
+            (*steps, *took_us) = (*steps + 1, *took_us + gap_us.min(MAX_STEP_US + wait_us));
         }
     }
 
     /// Where half of a sent log or of an inbox cannot hold the pages of the open steps, those go one at a time. Each then
     /// waits for a report that frees its room or asks for it again, and the next step can wait for them all.
-    fn max_step_us(&self) -> Micros {
+    /// After a page that alone has overfilled that half of the sent log, it waits for the target's checkpoints.
+    fn wait_for_memory_us(&self, has_overfilled: bool) -> Micros {
         let Settings { memory, report_interval, .. } = &self.scenario.settings;
-        let open_steps = self.tuning().sequencer.ordering.max_open_steps;
+        let Tuning { sequencer, executor, .. } = self.tuning();
+        let open_steps = sequencer.ordering.max_open_steps;
         let room_bytes = memory.sent_log_bytes.min(memory.inbox_bytes) / 2;
-        let reports = if room_bytes < open_steps * self.max_page_bytes() { open_steps } else { 0 };
-        MAX_STEP_US + reports as Micros * report_interval.as_micros() as Micros
+        let wait = match has_overfilled {
+            _ if room_bytes >= open_steps * self.max_page_bytes() => return 0,
+            true => executor.receiver_stalled_after,
+            false => *report_interval * open_steps as u32,
+        };
+        wait.as_micros() as Micros
     }
 
     /// A page holds all that was written since the last, and bulk rows can take the target longer than a seed's
@@ -363,9 +384,9 @@ impl World {
         rows.take_while(|(key, _)| key.starts_with(BULK_PREFIX.as_bytes()))
     }
 
-    /// It stands still while the pages of bulk rows are moving.
+    /// It stands still during the steps that the data accounts for.
     fn clock_for_moves(&self) -> Micros {
-        self.now - self.movers.bulk_steps.1
+        self.now - self.movers.excused_steps.1
     }
 
     fn demand_of_moves(&mut self, what: &str, mut holds: impl FnMut(&mut World) -> bool) {
@@ -374,6 +395,8 @@ impl World {
             holds(world)
         });
         self.clients.is_resting = false;
+        let (steps, took_us) = self.movers.excused_steps;
+        tracing::info!("{steps} steps have been excused, for {} ms", took_us / MS);
     }
 
     fn tuning(&self) -> Tuning {
