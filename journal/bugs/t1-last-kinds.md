@@ -70,8 +70,8 @@ It already waits for the older one separately where a backlog has stages. It now
 |---|---|---|
 | 320000425, 320000745 | a watch showed a row that had rotted along with its checksum | the check |
 | 320001928 | steps of 85 ms, where the check allowed 50 | the check |
-| 320001533 | slow steps, and moves that lapsed | both |
-| 315000101 | thousands of records, at three steps a second. It no longer failed on its own draws, so it was traced with `SIM_REDRAW=4` | the check |
+| 320001533 | slow steps, and moves that lapse. **It still fails** | both |
+| 315000101 | the same, with records in place of bulk rows. It now passes by its draws, and **fails with `SIM_REDRAW=4`, 5 or 6** | the check, at least |
 
 **The rotten row.** The guarantees assume that damage shows as a bad checksum or an older copy. The other checks avoid such a row by never reading it, but a watch of a whole tag does.
 The watch does not stay wrong: every repair takes the replica out of its running phase or drops its core, and either ends its streams. The clients then ask for a fresh copy. Until something finds the row, the watch shows it, as a read would.
@@ -81,15 +81,19 @@ Test: `a_watch_that_shows_a_rotten_row…`.
 **Slow steps.** Both seeds move bulk rows in pages of 512 bytes. In 320001928 the sent log holds 3.4 KB, so each page waits for the last, and the move made a steady 12 steps a second.
 In 320001533 the inbox holds 560 bytes, so the trailing replicas ask for each page in turn, and take about 200 ms for it. In such seeds a step may now take four report intervals more. The number of steps is bounded as before.
 
-**Records.** 315000101 has no bulk rows, but a thousand requests a second, whose ended records move in pages of 1 KB. Each page also carries what was written since the last, which overfills a sent log of 3 KB, so the next waits for the target's checkpoints.
-The moves advanced steadily, and ended after 193 steps and 62 s. Where steps wait for memory, the check now counts the pages of the records made before the healing, and allows 30 report intervals after such a page. A move that never converges still runs out of steps.
-
 **The lapses.** 320001533 has a move timeout of 0.5 s. Its target's active replica had finished the last step, and the other two were finishing one every 200 ms when the move lapsed. The fix for 240002058 counted only a partition's quickest replica, though the next step needs two.
 The second replica's steps now count too. Test: `a_move_does_not_lapse_while_the_second_replica_catches_up`.
 
 The move still lapsed with that fix, at 17.9 s and at 83 s. A source asks for no step while its sent log is over half full, and the load's loans fill this one of 64 KB. Freeing it takes the receivers' vouching, checkpoints and reports, which is about 0.5 s here.
-The sent log itself waits 30 report intervals before it calls a receiver stalled, and a real move waits 600. So where a seed's timeout is under 30, the check excuses one lapse of the bulk rows' move, and the load rests for the next copy.
-A higher floor for the timeout would have left few seeds with a lapse amid their faults.
+The sent log itself waits 30 report intervals before it calls a receiver stalled. A real move waits 600, and this seed's waits 10. So the seed draws a timeout that a healthy cluster can miss, and demands some 1,600 steps in a row.
+
+**Records.** 315000101 has no bulk rows, but a thousand requests a second, whose ended records move in pages of 1 KB. Each page also carries what was written since the last, which overfills a sent log of 3 KB, so the next waits for the target's checkpoints.
+With `SIM_REDRAW=4` the moves advance steadily, and end after 193 steps and 62 s, where the check allows 30. With 5 they also lapse, by the same timeout of 0.5 s, and begin again with more records. The failure with 6 was not traced.
+
+**Tried and undone.** Excusing one lapse, and resting the load for the next copy, let 320001533 pass. Counting the records' pages, with 30 report intervals after a page that overfills the sent log, let the first redraw pass, but not the other two.
+An independent review, by a model, found neither as strict as before: one changes the load, and the other would pass a move that had become ten times slower. So both were taken out again.
+
+**What is left.** A source that waits for room says nothing, so the leader cannot tell it from a dead one. It could say that it waits, for as long as no receiver is stalled, and the move would then not lapse. That needs a new kind of wish, and was not tried.
 
 ## A review of the checks that allow more
 

@@ -22,7 +22,7 @@ use crate::{
     world::{Event, World},
 };
 
-/// A longer wait for a page is a stall, however many there are, unless it [waits for memory](World::wait_for_memory_us).
+/// A longer wait for a page is a stall, however many there are, unless it [waits for memory](World::max_step_us).
 pub const MAX_STEP_US: Micros = 50 * MS;
 /// What a page counts for a row, beside its key and value.
 const ITEM_BYTES: usize = 32;
@@ -33,19 +33,13 @@ pub struct Movers {
     mover: Option<Mover>,
     ended: Option<Step>,
     has_resized: bool,
-    /// The steps since the healing that the data accounts for, and the time that they took.
-    excused_steps: (usize, Micros),
-    /// As of the first step after the healing.
-    record_bytes_at_healing: Option<usize>,
-    /// Whether a page since the last step was larger than half of the sent log.
-    has_overfilled: bool,
-    /// How often the bulk rows may be copied and purged.
+    /// The steps since the healing that the bulk rows account for, and the time that they took.
+    bulk_steps: (usize, Micros),
+    /// How often those rows may be copied and purged.
     bulk_copies: usize,
     /// By move: the bulk rows' size when it began, if the world had healed by then.
     bulk_bytes_at_start: BTreeMap<MoveId, usize>,
     last_step_at: Micros,
-    /// Set once the load alone may have made a move of bulk rows lapse.
-    rests_load: bool,
     removed: BTreeSet<PartitionId>,
     /// By target and epoch: the size of the largest page that has been sent or offered.
     page_bytes: BTreeMap<(PartitionId, Epoch), usize>,
@@ -58,13 +52,10 @@ impl Movers {
             mover: None,
             ended: None,
             has_resized: false,
-            excused_steps: (0, 0),
-            record_bytes_at_healing: None,
-            has_overfilled: false,
+            bulk_steps: (0, 0),
             bulk_copies: 1,
             bulk_bytes_at_start: BTreeMap::new(),
             last_step_at: 0,
-            rests_load: false,
             removed: BTreeSet::new(),
             page_bytes: BTreeMap::new(),
         }
@@ -165,18 +156,25 @@ impl World {
             // This voids any proposal that is still on its way.
             let version = self.config().version;
             self.resize(topology.partitions, pace);
-            self.demand_of_moves("the cluster has grown to its full size", |world| {
-                if world.config().version == version {
-                    world.edit_config(topology.sequencers().next().expect("there is one"), |_| {});
-                }
-                let is_full = world.config().version > version
-                    && world.config().placement.topology() == topology;
-                let is_done = is_full && world.resize_result() == Some(&Step::Done);
-                if !is_done && world.resize_result().is_some() {
-                    world.resize(topology.partitions, pace);
-                }
-                is_done
-            });
+            self.demand_by(
+                World::clock_for_moves,
+                "the cluster has grown to its full size",
+                |world| {
+                    if world.config().version == version {
+                        world.edit_config(
+                            topology.sequencers().next().expect("there is one"),
+                            |_| {},
+                        );
+                    }
+                    let is_full = world.config().version > version
+                        && world.config().placement.topology() == topology;
+                    let is_done = is_full && world.resize_result() == Some(&Step::Done);
+                    if !is_done && world.resize_result().is_some() {
+                        world.resize(topology.partitions, pace);
+                    }
+                    is_done
+                },
+            );
         }
     }
 
@@ -259,7 +257,6 @@ impl World {
             self.notice_step();
         }
         let config = self.log_history.config_at(record.epoch);
-        let last_cancelled = config.moves.last_cancelled;
         let is_new_phase = |it: &Move| record.config_change.is_some() && it.since == config.version;
         let acting = config
             .moves
@@ -271,7 +268,7 @@ impl World {
         {
             if is_new_phase {
                 tracing::info!("epoch {} has {acting:?}", record.epoch);
-                self.notice_phase(&acting, last_cancelled == Some((acting.id, Cause::Lapsed)));
+                self.notice_phase(&acting);
                 self.tally.seen[Seen::MoveSwitched] += u64::from(acting.phase == Phase::Switched);
                 self.tally.seen[Seen::MoveCancelled] += u64::from(acting.phase == Phase::Cancelled);
             }
@@ -306,66 +303,43 @@ impl World {
         if let Some(&Move { target, .. }) = self.move_of_page(id) {
             let largest = self.movers.page_bytes.entry((target, id.epoch)).or_default();
             *largest = bytes.max(*largest);
-            self.movers.has_overfilled |= bytes > self.scenario.settings.memory.sent_log_bytes / 2;
         }
     }
 
     /// Bulk rows do not shrink with a seed's pages, and take thousands of the smallest: to copy, and again to purge.
-    /// Where steps wait for memory, the records count too: those made before the healing, which may move twice.
     fn notice_step(&mut self) {
         let gap_us = self.now - std::mem::replace(&mut self.movers.last_step_at, self.now);
-        let has_overfilled = std::mem::take(&mut self.movers.has_overfilled);
-        if !self.healed {
-            return;
-        }
-        let made =
-            *self.movers.record_bytes_at_healing.get_or_insert(self.oracle.made_record_bytes);
-        let wait_us = self.wait_for_memory_us(has_overfilled);
-        let bytes =
-            self.movers.bulk_copies * self.bulk_bytes() + if wait_us > 0 { made } else { 0 };
-        if self.movers.excused_steps.0 < 2 * bytes / self.max_page_bytes() {
-            let (steps, took_us) = &mut self.movers.excused_steps;
-            (*steps, *took_us) = (*steps + 1, *took_us + gap_us.min(MAX_STEP_US + wait_us));
+        let steps = || 2 * self.movers.bulk_copies * self.bulk_bytes() / self.max_page_bytes();
+        if self.healed && self.movers.bulk_steps.0 < steps() {
+            let excused_us = gap_us.min(self.max_step_us());
+            let (steps, took_us) = &mut self.movers.bulk_steps;
+            (*steps, *took_us) = (*steps + 1, *took_us + excused_us);
         }
     }
 
     /// Where half of a sent log or of an inbox cannot hold the pages of the open steps, those go one at a time. Each then
     /// waits for a report that frees its room or asks for it again, and the next step can wait for them all.
-    /// After a page that alone has overfilled that half of the sent log, it waits for the target's checkpoints.
-    fn wait_for_memory_us(&self, has_overfilled: bool) -> Micros {
+    fn max_step_us(&self) -> Micros {
         let Settings { memory, report_interval, .. } = &self.scenario.settings;
-        let Tuning { sequencer, executor, .. } = self.tuning();
-        let open_steps = sequencer.ordering.max_open_steps;
+        let tuning = Tuning::derive(&self.scenario.settings).expect("the settings are valid");
+        let open_steps = tuning.sequencer.ordering.max_open_steps;
         let room_bytes = memory.sent_log_bytes.min(memory.inbox_bytes) / 2;
-        let wait = match has_overfilled {
-            _ if room_bytes >= open_steps * self.max_page_bytes() => return 0,
-            true => executor.receiver_stalled_after,
-            false => *report_interval * open_steps as u32,
-        };
-        wait.as_micros() as Micros
+        let reports = if room_bytes < open_steps * self.max_page_bytes() { open_steps } else { 0 };
+        MAX_STEP_US + reports as Micros * report_interval.as_micros() as Micros
     }
 
     /// A page holds all that was written since the last, and bulk rows can take the target longer than a seed's
     /// shrunken timeout. So they are copied once more if a move was cancelled that they were added to, or that met faults.
-    ///
-    /// That timeout can also be shorter than a source may wait for the checkpoints that free its sent log of the load's
-    /// loans. Among thousands of steps, one then lapses. That is excused once, and the load rests for the next copy.
-    fn notice_phase(&mut self, acting: &Move, has_lapsed: bool) {
+    fn notice_phase(&mut self, acting: &Move) {
         if !self.healed {
             return;
         }
         let bytes = self.bulk_bytes();
-        let Tuning { sequencer, executor, .. } = self.tuning();
-        let is_hasty = sequencer.ordering.move_timeout < executor.receiver_stalled_after;
-        let has_bulk = bytes > 0 && acting.slots.contains(Slot::of_key(BULK_PREFIX.as_bytes()));
-        let Movers { bulk_copies, bulk_bytes_at_start, rests_load, .. } = &mut self.movers;
+        let Movers { bulk_copies, bulk_bytes_at_start, .. } = &mut self.movers;
         match acting.phase {
             Phase::Copying => _ = bulk_bytes_at_start.insert(acting.id, bytes),
             Phase::Cancelled if bulk_bytes_at_start.get(&acting.id) != Some(&bytes) => {
                 *bulk_copies += 1
-            }
-            Phase::Cancelled if has_lapsed && is_hasty && has_bulk && !*rests_load => {
-                (*bulk_copies, *rests_load) = (*bulk_copies + 1, true)
             }
             _ => {}
         }
@@ -384,29 +358,15 @@ impl World {
         rows.take_while(|(key, _)| key.starts_with(BULK_PREFIX.as_bytes()))
     }
 
-    /// It stands still during the steps that the data accounts for.
+    /// It stands still while the pages of bulk rows are moving.
     fn clock_for_moves(&self) -> Micros {
-        self.now - self.movers.excused_steps.1
-    }
-
-    fn demand_of_moves(&mut self, what: &str, mut holds: impl FnMut(&mut World) -> bool) {
-        self.demand_by(World::clock_for_moves, what, |world| {
-            world.clients.is_resting = world.movers.rests_load;
-            holds(world)
-        });
-        self.clients.is_resting = false;
-        let (steps, took_us) = self.movers.excused_steps;
-        tracing::info!("{steps} steps have been excused, for {} ms", took_us / MS);
-    }
-
-    fn tuning(&self) -> Tuning {
-        Tuning::derive(&self.scenario.settings).expect("the settings are valid")
+        self.now - self.movers.bulk_steps.1
     }
 
     /// Moves need no operator to end, and leave nothing behind.
     pub fn demand_end_of_moves(&mut self) {
         let what = "every move has ended, and no replica has rows of another's slots";
-        self.demand_of_moves(what, |world| {
+        self.demand_by(World::clock_for_moves, what, |world| {
             let is_clean = |node| {
                 world.has_rot(node)
                     || world.replica_status(node).is_some_and(|it| !it.has_foreign_rows)

@@ -43,8 +43,6 @@ pub struct Oracle {
     /// By partition: the most memory that the records can take which were made there or copied there so far.
     record_bytes: Vec<RecordBytes>,
     slot_record_bytes: BTreeMap<Slot, RecordBytes>,
-    /// Of all the records and receipts that have ever been made.
-    pub made_record_bytes: usize,
     copying: Vec<Move>,
     former_owners: BTreeSet<(Slot, PartitionId)>,
     /// The look-ups and recalls that came after their id's window, each with the end of that window and
@@ -98,7 +96,6 @@ impl Oracle {
             placement,
             tags: scenario.tags,
             slot_record_bytes: BTreeMap::new(),
-            made_record_bytes: 0,
             copying: Vec::new(),
             former_owners: BTreeSet::new(),
             revoked: Default::default(),
@@ -383,7 +380,6 @@ impl Oracle {
             self.current[partition.index()] +=
                 self.settings.hash_key.of_record(&codec::encode(&record));
             let bytes = codec::encoded_len(&record) + 24;
-            self.made_record_bytes += bytes;
             if let Some(until) = self.ids.keep(txn, record, epoch.time) {
                 let copying = self.copying.iter().filter(|it| it.slots.contains(request.slot));
                 for holder in copying.map(|it| it.target).chain([partition]) {
