@@ -11,7 +11,7 @@ import re
 import time
 from collections import defaultdict
 
-from calls import WALLETS, ask, outcome_of
+from calls import WALLETS, ask, code_of, outcome_of
 
 
 def busy_tags(cluster, rng, count):
@@ -27,6 +27,7 @@ class Browser:
 
     def __init__(self, run):
         self.cluster, self.client, self.views = run.cluster, run.client, run.record["views"]
+        self.incidents = run.record["incidents"]
 
     def step(self, rng):
         name, address = rng.choice(list(self.cluster.addresses().items()))
@@ -41,6 +42,8 @@ class Browser:
             request["min_epoch"] = self.views[-1]["epoch"]
         sent = time.monotonic()
         answer = json.loads(ask(address, "/v1/read", request | {"timeout_ms": 1000}, 2)[0])
+        if code_of(answer) == "history_changed":
+            self.incidents.append(f"{name} lost no history, but gave {request} the answer {answer}")
         if answer["status"] == "committed":
             view = {"node": name, "sent": sent, "age_ms": answer.get("age_ms", 0)}
             rows = {row["key"]: row["value"] for row in answer.get("rows", [])}
