@@ -37,7 +37,8 @@ class Caller:
         for payment, told in zip(payments, answers, strict=True):
             mutations = [{"key": key, op: amount} for op, key, amount in payment["mutations"]]
             answer = {"status": told["status"]}
-            if told.get("position"):
+            # Go's program gives zeros where there is no position.
+            if any(told.get("position") or []):
                 answer["position"] = dict(zip(("epoch", "index"), told["position"], strict=True))
             elif told["status"] == "saved":
                 self.run.record["saved"].append(mutations[0]["key"])
