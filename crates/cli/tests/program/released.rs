@@ -85,8 +85,7 @@ fn assert_is_whole(site: &Site, known: &Value) {
     site.expect(0, "verify --timeout 120");
 }
 
-/// The previous program finishes the logs, and hands the folders over.
-fn assert_folders_upgrade_whole(release: &str) {
+fn unpack_folders(release: &str) -> (Site, Value) {
     let (site, known) = unpack(release);
     // Beside the notes of an earlier run, sequencers would rightly take these folders for old copies.
     let prefix =
@@ -95,6 +94,12 @@ fn assert_folders_upgrade_whole(release: &str) {
     for note in notes.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix)) {
         _ = fs::remove_file(note.path());
     }
+    (site, known)
+}
+
+/// The previous program finishes the logs, and hands the folders over.
+fn assert_folders_upgrade_whole(release: &str) {
+    let (site, known) = unpack_folders(release);
     let migrate = "migrate --dir shop --old /bin/false";
     assert!(site.expect(0, migrate).out.contains("then run `lockstep upgrade finalise`"));
     let up = site.up("up --dir shop --port PORT");
@@ -107,19 +112,22 @@ fn assert_folders_upgrade_whole(release: &str) {
     assert_eq!(site.json(0, "upgrade finalise")["format"], FORMAT_VERSION);
     assert!(up.stop(Signal::TERM));
     assert!(site.expect(0, migrate).out.contains("has this version's format"));
+    assert_folders_open_whole(&site, &known);
+}
 
+fn assert_folders_open_whole(site: &Site, known: &Value) {
     let _up = site.up("up --dir shop --port PORT");
-    assert_is_whole(&site, &known["folders"]);
-    let feed = changes(&site, known["feed"]["flags"].as_str().unwrap());
+    assert_is_whole(site, &known["folders"]);
+    let feed = changes(site, known["feed"]["flags"].as_str().unwrap());
     // 0.2.0 had forgotten these epochs' branch with a change of lanes, and wrote zeros for it.
     let cursor = feed[0]["cursor"].as_str().unwrap();
     let branch = cursor.split(['@', '-']).nth(1).unwrap();
     let recorded =
         known["feed"]["changes"].to_string().replace("@0000000000000000-", &format!("@{branch}-"));
-    assert_eq!(changes(&site, &format!("--from {cursor} --to now"))[0], feed[1]);
+    assert_eq!(changes(site, &format!("--from {cursor} --to now"))[0], feed[1]);
     assert_includes(&feed.clone().into(), &serde_json::from_str(&recorded).unwrap(), "the feed");
     let unchecked = known["feed"]["changes"][0]["cursor"].as_str().unwrap();
-    assert_eq!(changes(&site, &format!("--from {unchecked} --to now"))[0], feed[1]);
+    assert_eq!(changes(site, &format!("--from {unchecked} --to now"))[0], feed[1]);
 }
 
 #[test]
@@ -133,8 +141,14 @@ fn the_folders_of_0_2_1_upgrade_whole() {
 }
 
 #[test]
+fn the_folders_of_0_3_0_open_whole() {
+    let (site, known) = unpack_folders("0.3.0");
+    assert_folders_open_whole(&site, &known);
+}
+
+#[test]
 fn a_backup_of_each_release_restores_whole() {
-    for release in ["0.2.0", "0.2.1"] {
+    for release in ["0.2.0", "0.2.1", "0.3.0"] {
         let (site, known) = unpack(release);
         fs::remove_dir_all(site.path("shop")).unwrap();
         site.expect(0, "restore --from vault --dir shop --partitions 1 --lanes 1");
