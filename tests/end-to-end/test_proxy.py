@@ -146,6 +146,18 @@ def test_a_callers_mark_is_checked_without_harm_to_the_others(cluster: Cluster) 
         assert ask(address, "/v1/keys/{mark}")[0] == 200
 
 
+@pytest.mark.parametrize("max_age_ms", [0, 60_000])
+def test_no_read_is_answered_from_before_its_min_epoch(max_age_ms: int) -> None:
+    with running("--partitions", "2", "--lanes", "1") as cluster, proxy(cluster.env) as (_, near):
+        for address in cluster.env["LOCKSTEP_ENDPOINT"].split(",")[0], near:
+            seen = ask(address, "/v1/keys/{ann}", {}, "PUT")[1]["position"]["epoch"]
+            read = {"keys": ["{ann}"], "max_age_ms": max_age_ms, "min_epoch": seen}
+            assert ask(address, "/v1/read", read)[1]["position"]["epoch"] >= seen
+            ahead = read | {"min_epoch": seen + 10**9}
+            assert code(ask(address, "/v1/read", ahead)) == (412, "history_changed")
+            assert ask(address, "/v1/read", read)[0] == 200
+
+
 def test_it_stays_refused_once_the_history_is_lost() -> None:
     with claimed_ports(BLOCKS) as port, tempfile.TemporaryDirectory() as top, ExitStack() as stack:
 

@@ -17,7 +17,7 @@ use std::{
 };
 
 use lockstep_model::{Blob, Epoch, Output, Time, catalog::ModuleInfo, limits, prefetch::prefetch};
-use lockstep_sequencer::{Answer, Sequencer, SubmissionId};
+use lockstep_sequencer::{Answer, Refusal, Sequencer, SubmissionId};
 use slab::Slab;
 
 use crate::{
@@ -40,6 +40,8 @@ pub struct Ticket {
     pub request_bytes: usize,
     /// When it was read. Its timeout counts from then.
     pub received: Instant,
+    /// The earliest epoch that the caller has allowed.
+    pub min_epoch: Epoch,
 }
 
 pub type Letter = (Ticket, Answer, Option<Reservation>);
@@ -64,6 +66,10 @@ impl Mailbox {
 
     #[inline]
     fn letter(&self, ticket: Ticket, answer: Answer) -> Letter {
+        // Only a read that was ordered after it came can be so early. So the history lacks the caller's epoch.
+        if answer.position().is_some_and(|at| at.epoch < ticket.min_epoch) {
+            return (ticket, Answer::Refused(Refusal::EpochAhead), None);
+        }
         match answer_bytes(&answer) {
             ..=SMALL_BYTES => (ticket, answer, None),
             bytes => match self.1.reserve(Purpose::of(bytes), bytes) {

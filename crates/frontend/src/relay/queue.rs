@@ -243,7 +243,8 @@ pub(crate) mod tests {
             let (module, procedure) = ("shop".into(), procedure.into());
             let op = Op::Call { module, procedure, args: Vec::new(), discover: false };
             let txn = Draft { id: None, accesses: vec![Access::write(key)], op }.seal(1).unwrap();
-            let ticket = Ticket { sequence, request_bytes: 0, received };
+            let ticket =
+                Ticket { sequence, request_bytes: 0, received, min_epoch: Default::default() };
             (
                 ticket,
                 Submission::new(&txn, &TOPOLOGY.into(), Wait::Outcome, timeout, Default::default()),

@@ -201,7 +201,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
     /// Returns the request if it is for the core, and counts it as in flight.
     fn dispatch(
         &mut self,
-        Routed { sequence, request_bytes, route, .. }: Routed,
+        Routed { sequence, request_bytes, min_epoch, route, .. }: Routed,
         received: Instant,
         answers: &mut Answers,
     ) -> Option<(Ticket, Submission)> {
@@ -209,7 +209,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             Route::Submit(submission) => {
                 self.in_flight += 1;
                 self.in_flight_bytes += request_bytes;
-                return Some((Ticket { sequence, request_bytes, received }, submission));
+                return Some((Ticket { sequence, request_bytes, received, min_epoch }, submission));
             }
             Route::Deploy(request) => {
                 let (frontend, client) = (self.frontend.clone(), self.client.clone());

@@ -5,7 +5,11 @@
 
 use std::time::Duration;
 
-use lockstep_model::{NotCallable, Outcome, PartitionId, Position, message::GateId, read::{Decline, Found}};
+use lockstep_model::{
+    NotCallable, Outcome, PartitionId, Position,
+    message::GateId,
+    read::{Decline, Found},
+};
 
 /// Every submission gets exactly one answer, at the latest when its timeout has passed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,6 +85,10 @@ pub enum Refusal {
         "the procedure reads now(), and the cluster's clocks disagree: try again once an operator has set them right"
     )]
     ClocksDisagree,
+    #[error(
+        "this cluster has not reached `min_epoch`: it was restored or rolled back since, or the epoch is of another cluster"
+    )]
+    EpochAhead,
     /// Only from a replica.
     #[error("{0}")]
     Declined(Decline),
@@ -117,6 +125,7 @@ impl Refusal {
             Refusal::Revoked => "unauthenticated",
             Refusal::NotCallable(why) => why.code().into(),
             Refusal::ClocksDisagree => "clocks_disagree",
+            Refusal::EpochAhead => "history_changed",
             Refusal::Declined(why) => why.code(),
         }
     }
@@ -153,7 +162,13 @@ impl Refusal {
         if let Refusal::Declined(why) = self {
             return why.is_retryable();
         }
-        !matches!(self, Refusal::IdReused | Refusal::TooOld | Refusal::Expired | Refusal::Revoked)
+        !matches!(
+            self,
+            Refusal::IdReused
+                | Refusal::TooOld
+                | Refusal::Expired
+                | Refusal::Revoked
+                | Refusal::EpochAhead
+        )
     }
 }
-
