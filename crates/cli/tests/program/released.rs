@@ -105,6 +105,7 @@ fn assert_folders_upgrade_whole(release: &str) {
     let up = site.up("up --dir shop --port PORT");
     assert_includes(&state(&site), &known["folders"]["state"], "before the upgrade");
     assert!(site.expect(0, "export").out.contains("{bob}/coins"));
+    assert!(site.expect(4, "watch {bob}/").err.contains("upgrade the cluster to watch"));
     if release == "0.2.0" {
         fs::write(site.path("rows.csv"), "key,value\nk,v\n").unwrap();
         site.expect_error("import rows.csv", "after `lockstep upgrade finalise`");

@@ -64,7 +64,12 @@ async fn call(hub: &Arc<WatchHub>, partition: PartitionId, failures: usize) -> R
     };
     let receive = async {
         let requests = stream::poll_fn(move |context| unsent.poll_recv(context));
-        let mut updates = unless_silent(stub.watch(requests)).await?.into_inner();
+        let response = unless_silent(stub.watch(requests)).await?;
+        // A node of 0.2 takes an unknown service for an unknown path of its HTTP API.
+        if response.metadata().get("content-type").is_some_and(|it| it == "application/json") {
+            return Err(Status::unimplemented(""));
+        }
+        let mut updates = response.into_inner();
         let mut needed_at = Instant::now();
         while let Some(api::WatchUpdates { updates }) = unless_silent(updates.message()).await? {
             updates.iter().map(|it| it.epoch).max().inspect(|&epoch| hub.host.see(epoch));
