@@ -121,7 +121,9 @@ fn the_engine_gives_the_same_fills_and_wallets_while_nodes_are_killed_and_slots_
     let site = Site::new();
     let _up = site.up("up --dir shop --partitions 3 --lanes 1 --port PORT");
     let rates = "--rate 50 --order-rate 400 --cheapest-rate 200 --buy-bots 0.3 --audit";
-    let mut bench = site.spawn(&format!("bench --json --players 3000 --seconds 8 {rates}"));
+    // On a slow machine the kills outlast the traffic, so only `verify` must find every replica alive.
+    let flags = "--json --allow-dead 2 --players 3000 --seconds 8";
+    let mut bench = site.spawn(&format!("bench {flags} {rates}"));
     eventually(|| {
         site.command("modules")
             .output()
@@ -139,6 +141,7 @@ fn the_engine_gives_the_same_fills_and_wallets_while_nodes_are_killed_and_slots_
     let report = read_to_string(bench.0.stdout.take().unwrap()).unwrap();
     let report: Value = serde_json::from_str(&report).unwrap();
     assert_eq!(report["checked"], true, "{:#}", report["check"]);
+    site.expect(0, "verify --timeout 120");
     let counts = ["fills", "expired", "audits"].map(|it| report["exchange"][it].as_u64().unwrap());
     assert!(!counts.contains(&0), "{counts:?}");
 }
