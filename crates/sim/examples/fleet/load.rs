@@ -25,11 +25,16 @@ pub enum Class {
 pub struct Load {
     rng: Rng,
     homes: Vec<PartitionId>,
+    markets: Vec<Market>,
+    cross: f64,
+    claim_share: f64,
+}
+
+#[derive(Clone)]
+struct Market {
     everyone: Crowd,
     /// By partition.
     residents: Vec<Crowd>,
-    cross: f64,
-    claim_share: f64,
 }
 
 #[derive(Clone, Default)]
@@ -58,16 +63,17 @@ impl Load {
     pub fn new(options: &Options, placement: &Placement, rng: Rng) -> Load {
         let home = |player| placement.partition_of(format!("{{{player}}}").as_bytes());
         let homes = Vec::from_iter((0..options.players).map(home));
-        let mut everyone = Crowd::default();
-        let mut residents = vec![Crowd::default(); options.partitions.into()];
+        let residents = vec![Crowd::default(); options.partitions.into()];
+        let mut markets = vec![Market { everyone: Crowd::default(), residents }; options.markets];
         for (player, home) in homes.iter().enumerate() {
-            let weight = ((player + 1) as f64).powf(-options.zipf);
+            let Market { everyone, residents } = &mut markets[player % options.markets];
+            let weight = ((player / options.markets + 1) as f64).powf(-options.zipf);
             everyone.add(player, weight);
             residents[home.index()].add(player, weight);
         }
         let cross = if options.partitions > 1 { options.cross } else { 0.0 };
         let claim_share = options.drop / (options.drop + options.trade_rate());
-        Load { rng, homes, everyone, residents, cross, claim_share }
+        Load { rng, homes, markets, cross, claim_share }
     }
 
     pub fn deployment() -> Txn {
@@ -77,13 +83,14 @@ impl Load {
 
     /// The next request, and the partition of its id.
     pub fn draw(&mut self, log_time: LogTime) -> (Txn, PartitionId, Class) {
-        let Load { rng, homes, .. } = self;
+        let Load { rng, homes, markets, .. } = self;
         let (first, second, class) = if rng.f64() < self.claim_share {
             (rng.usize(..homes.len()), homes.len(), Class::Claim)
         } else {
-            let (first, crosses) = (self.everyone.draw(rng), rng.f64() < self.cross);
-            let crowd =
-                if crosses { &self.everyone } else { &self.residents[homes[first].index()] };
+            let market = if markets.len() > 1 { rng.usize(..markets.len()) } else { 0 };
+            let Market { everyone, residents } = &markets[market];
+            let (first, crosses) = (everyone.draw(rng), rng.f64() < self.cross);
+            let crowd = if crosses { everyone } else { &residents[homes[first].index()] };
             let fits = |&it: &usize| it != first && (homes[it] != homes[first]) == crosses;
             let second = std::iter::repeat_with(|| crowd.draw(rng)).find(fits).expect("endless");
             (first, second, if crosses { Class::Crossing } else { Class::Local })

@@ -41,6 +41,9 @@ pub struct Options {
     /// The skew of the players
     #[arg(long, default_value_t = 0.0, help_heading = "Load")]
     pub zipf: f64,
+    /// Each has its own players, as each of the benchmark's generators does
+    #[arg(long, default_value_t = 1, help_heading = "Load")]
+    pub markets: usize,
     /// Claims a second, all on one key
     #[arg(long, default_value_t = 0.0, help_heading = "Load")]
     pub drop: f64,
