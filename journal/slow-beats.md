@@ -84,3 +84,8 @@ The last two were incremental builds, which are a little slower. We had expected
 
 **Skew is therefore worse than in `fcd08019`,** which refused 35% in only one of four such runs, on very busy machines. The likely cause is [one pipeline](trailing.md), in which a beat waits for the slowest leader and nothing covers for it. That is not shown.
 A collapsed run cost 356 to 382 µs a trade, against 129 with the gate, so most of its work is not trades.
+
+## The question for thirty machines
+
+With four markets, as four generators make, the rig collapses too, because every replica that reports a slow beat's locks gets two hedges. The rig does not price the lists of stuck locks, or a real machine's stalls.
+Does leaving out those hedges stop the refusals on thirty machines, or must the reports and the gate change too?
