@@ -74,8 +74,6 @@ pub struct Inbox {
     pub patience: Duration,
     /// Added to the grace of the row sets that may wait for the bundles of the epoch that is being admitted.
     bundle_time: Duration,
-    large: (Duration, Time),
-    extra: Duration,
     /// Probes are paced by a token bucket. Each takes this long to pay for, and all are paid for by then.
     pub probe_cost: Duration,
     probes_paid_at: Time,
@@ -156,23 +154,12 @@ impl Inbox {
     /// When to ask for the row sets of a task that is admitted now. In a replay nobody will send them unasked.
     #[inline]
     pub fn first_pull(&self, now: Time, replaying: bool) -> Pull {
-        if replaying { Pull::AT_ONCE } else { Pull::after_grace(now + self.patience + self.extra, &self.timers) }
+        if replaying { Pull::AT_ONCE } else { Pull::after_grace(now + self.patience, &self.timers) }
     }
 
     /// Notes how many transactions of the next slice's early round have a hint.
-    pub fn expect_bundles(&mut self, hinted: u32, now: Time) {
-        use lockstep_model::{x, xv};
+    pub fn expect_bundles(&mut self, hinted: u32) {
         self.bundle_time = (TIME_PER_HINTED * hinted).min(self.timers.max_timeout / 2);
-        let time = (Duration::from_micros(xv("per").into()) * hinted).min(self.timers.max_timeout / 2);
-        if hinted >= xv("min") && time >= self.beat_time(now) {
-            self.large = (time, now + time * xv("keep"));
-        }
-        self.extra = if x("lp") { self.beat_time(now) } else { Duration::from_millis(xv("grace").into()) };
-        if x("lp") { self.bundle_time = self.bundle_time.saturating_sub(self.extra); }
-    }
-
-    pub fn beat_time(&self, now: Time) -> Duration {
-        if now < self.large.1 { self.large.0 } else { Duration::ZERO }
     }
 
     /// When to ask instead for a return, or for a loan of contended keys.

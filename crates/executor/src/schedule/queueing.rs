@@ -22,7 +22,7 @@ impl Scheduler {
     /// order, and before the slice's local transactions.
     pub(super) fn take_in_rounds(&mut self, slice: &Slice, turn: &mut Turn) -> usize {
         let (moment, mut count) = (Moment::of(slice), 0);
-        self.performer.exchange.inbox.expect_bundles(slice.hinted, turn.now);
+        self.performer.exchange.inbox.expect_bundles(slice.hinted);
         for round in &slice.rounds {
             let (lends, hosted) = (&mut round.lends.bytes(), &mut round.hosted.reader());
             loop {

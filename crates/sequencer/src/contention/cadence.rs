@@ -84,12 +84,12 @@ impl Cadences {
     /// The batches to append in this tick.
     pub fn take_due(&mut self, context: &mut Context) -> Vec<Batch> {
         let (now, mut due) = (context.now, Vec::new());
-        self.0.retain(|cadence, beats| {
+        self.0.retain(|_, beats| {
             // A beat's gateway, or one of its partitions, may be down.
             let running = beats.running.len();
             beats
                 .running
-                .retain(|it| now - it.appended < context.tuning.contention.max_cadence_wait * lockstep_model::xv("mcw").max(1));
+                .retain(|it| now - it.appended < context.tuning.contention.max_cadence_wait);
             let has_met_outage = beats.running.len() < running && !context.unavailable.is_empty();
             if has_met_outage {
                 for batch in beats.held.drain(..) {
@@ -99,9 +99,6 @@ impl Cadences {
             if !beats.held.is_empty() {
                 let next = Beat::of(&beats.held, now);
                 if beats.has_room_for(&next) {
-                    if lockstep_model::x("tr") {
-                        println!("BEAT {} c{} n {} batches {} running {} took {:?} rtt {:?}", now.micros / 1000, cadence.0.0, beats.held.iter().map(|it| it.counts()[EARLY_ROUND]).sum::<u32>(), beats.held.len(), beats.running.len(), beats.took.map(|it| it.unwrap_or_default().as_millis()), context.measured_round_trip);
-                    }
                     beats.running.push(next);
                     due.append(&mut beats.held);
                 } else {
@@ -130,7 +127,7 @@ impl Beats {
             names.sort_unstable_by_key(|name| name.0);
             names.len() <= FEW_NAMES && names.windows(2).all(|pair| pair[0] != pair[1])
         };
-        (is_spaced && self.running.len() < MAX_RUNNING_BEATS && !(lockstep_model::x("one") && self.took[0] > Some(Duration::from_millis(lockstep_model::xv("one").into())))) || are_few()
+        (is_spaced && self.running.len() < MAX_RUNNING_BEATS) || are_few()
     }
 }
 

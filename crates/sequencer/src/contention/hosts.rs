@@ -92,7 +92,7 @@ pub fn choose(
     let busiest_at_home = sets.iter().find(|set| set.stays_home).map(|set| families[&set.family]);
     for set in sets.iter_mut() {
         let own = families[&set.family];
-        let joined = busiest_at_home.filter(|&(work, _)| set.stays_home && 3 * own.0 < 2 * work || (set.stays_home && lockstep_model::x("join")));
+        let joined = busiest_at_home.filter(|&(work, _)| set.stays_home && 3 * own.0 < 2 * work);
         set.cadence = Cadence(joined.unwrap_or(own).1);
     }
     let has_moved = |set: &&Set| {

@@ -76,7 +76,7 @@ impl FedPartition {
             let are_both_late = is_overloaded && zones[..2].iter().all(is_late);
             self.hedge.note_delays(zones[1], are_both_late, context);
         }
-        let may_hedge_delay = now >= self.hedge.futile_until && !lockstep_model::x("nhd");
+        let may_hedge_delay = now >= self.hedge.futile_until;
         // For how long the next replica is needed.
         let mut need = context.trail.is_active().then(Default::default);
         for (rank, zone) in zones.into_iter().enumerate() {

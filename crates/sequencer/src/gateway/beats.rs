@@ -39,18 +39,17 @@ impl SlowCadences {
         lines: &mut Lines,
         context: &Context,
     ) {
-        let mut beat_time = context.tuning.contention.beat_time.max(least);
-        if lockstep_model::x("bt") { beat_time = Duration::from_millis(lockstep_model::xv("bt").into()); }
-        let faded = (context.now - std::mem::replace(&mut self.1, context.now)) / if lockstep_model::x("fade") { lockstep_model::xv("fade") } else { FADING_DIVISOR };
+        let beat_time = context.tuning.contention.beat_time.max(least);
+        let faded = (context.now - std::mem::replace(&mut self.1, context.now)) / FADING_DIVISOR;
         self.0.values_mut().for_each(|delay| *delay = delay.saturating_sub(faded));
         for (cadence, delay) in delays {
             let known = self.0.entry(cadence).or_default();
-            *known = delay.min(beat_time * if lockstep_model::x("ms") { lockstep_model::xv("ms") } else { MAX_SLOWDOWN }).max(*known);
+            *known = delay.min(beat_time * MAX_SLOWDOWN).max(*known);
         }
         self.0.retain(|_, delay| *delay > beat_time);
         for (cadence, delay) in &self.0 {
             let Some(home) = lines.pace(GateId::Partition(cadence.0)) else { continue };
-            let units = if lockstep_model::x("upc") { lockstep_model::xv("upc") as f32 } else { UNITS_PER_CROSSING } * delay.div_duration_f32(beat_time);
+            let units = UNITS_PER_CROSSING * delay.div_duration_f32(beat_time);
             let pace = Pace { wait_us: 0, unit_ns: (home.unit_ns as f32 * units) as u32 };
             lines.measure(GateId::Beats(cadence.0), pace, context);
         }

@@ -6,8 +6,8 @@ use lockstep_model::Counters;
 
 use crate::{cores::Core, world::World};
 
-pub const STEP_US: f64 = 200e3;
-const EVENTS: [&str; 16] = [ "partition_gate_full", "paced", "hinted", "queued", "epoch_cut", "row_sets_resent", "executed",
+pub const STEP_US: f64 = 500e3;
+const EVENTS: [&str; 9] = [
     "throttled",
     "row_sets_wanted",
     "errand_relayed",
@@ -49,7 +49,6 @@ pub fn print_step(world: &mut World) {
         let [messages, bytes] = before.sent.get(kind).copied().unwrap_or_default();
         format!("{kind} {messages} ({} MB)", bytes >> 20)
     });
-    println!("   clients {:?} rtt {:?}", world.clients.events, world.status(leaders[0]).tick);
     let grown = after.counters.iter().zip(before.counters.iter()).filter(|(a, b)| a.1 > b.1);
     let shown = grown.filter(|(it, _)| EVENTS.iter().any(|name| it.0.starts_with(name)));
     println!(

@@ -34,7 +34,7 @@ const PACKED_THREADS: usize = 3;
 const WATCH_INTERVAL_US: f64 = 10e3;
 const CLIENT_TURN_US: f64 = 500.0;
 /// Requests that are not answered this long after the last one was due have failed.
-const MAX_DRAIN_US: f64 = 0.6e6;
+const MAX_DRAIN_US: f64 = 2e6;
 /// More requests wake a sequencer that would rather wait for its tick.
 const MAX_UNANNOUNCED: usize = 256;
 
@@ -195,10 +195,10 @@ impl World {
         self.at(self.window.start, Event::Measure);
         if let Some(victim) = self.options.fail {
             self.at(self.window.start + self.options.fail_at * 1e6, Event::Fail(victim));
-        }
             if self.options.verbose {
-                self.at(self.options.settle * 1e6, Event::Step);
+                self.at(self.window.start, Event::Step);
             }
+        }
         while !self.clients.has_ended(self.now) && self.now < self.window.end + MAX_DRAIN_US {
             let ((time, _), event) = self.events.pop_first().expect("the clients go on");
             self.now = time as f64 / 16.0;
@@ -395,7 +395,7 @@ impl World {
                 clock = self.turn(node, clock, std::mem::take(&mut has_slept));
             }
         }
-        let busy_us = if self.is_measuring() || lockstep_model::x("tr") { clock - now } else { 0.0 };
+        let busy_us = if self.is_measuring() { clock - now } else { 0.0 };
         let thread = &mut self.threads[index];
         (thread.free_at, thread.busy_us) = (clock, thread.busy_us + busy_us);
         self.machines[thread.machine].cores[core] = clock;

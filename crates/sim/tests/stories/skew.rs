@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use enum_map::{Enum, EnumMap};
 use lockstep_model::{
-    Event, NodeId, PartitionId, Position, Topology, Zone,
+    NodeId, PartitionId, Position, Topology, Zone,
     txn::{Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
@@ -209,20 +209,4 @@ fn a_market_that_wants_more_of_its_busiest_wallet_than_it_has_time_for_keeps_ser
         local >= 85 && crossing >= 25,
         "served: {local}% of the local, {crossing}% of the crossing"
     );
-}
-
-/// A slow beat holds locks on every partition. Three active replicas of each would wait for the same loans.
-#[test]
-fn the_locks_of_slow_beats_wake_no_sibling() {
-    let var = |name| std::env::var(name).unwrap().parse::<u64>().unwrap();
-    let mut market = Market::open(0, Costs { transaction_ns: var("NS"), ..Costs::REALISTIC });
-    market.run(SECOND);
-    market.trades_per_ms = var("RATE") as usize;
-    market.run(SECOND);
-    let before = market.world.tally().counters;
-    market.run(SECOND);
-    let after = market.world.tally().counters;
-    let [hedges, throttled] =
-        [Event::Hedged, Event::ThrottledStuck].map(|it| after.get(it) - before.get(it));
-    println!("{hedges} hedges, {throttled} throttled");
 }

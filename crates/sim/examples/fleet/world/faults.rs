@@ -30,7 +30,7 @@ pub struct Folder {
 impl Folder {
     pub fn of_founder(options: &Options) -> Folder {
         let store = match options.restart {
-            Some(_) => unreachable!(),
+            Some(_) => lockstep_sim::store_in_memory(),
             None => Arc::new(Wallets::default()),
         };
         let logs = LogId::ALL.map(|_| StoredLog::of_founder());
