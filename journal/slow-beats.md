@@ -83,9 +83,65 @@ It is the gate, but the gate also prevents a far worse collapse. These are singl
 The last two were incremental builds, which are a little slower. We had expected a wider gate to refuse nothing. So it stays at 40 ms.
 
 **Skew is therefore worse than in `fcd08019`,** which refused 35% in only one of four such runs, on very busy machines. The likely cause is [one pipeline](trailing.md), in which a beat waits for the slowest leader and nothing covers for it. That is not shown.
-A collapsed run cost 356 to 382 µs a trade, against 129 with the gate, so most of its work is not trades.
+A collapsed run cost 356 to 382 µs for each trade that committed, against 129 with the gate. We took that for wasted work, but it is mostly the same cores divided by fewer commits.
 
-## The question for thirty machines
+## Hedges that fed the beats
 
-With four markets, as four generators make, the rig collapses too, because every replica that reports a slow beat's locks gets two hedges. The rig does not price the lists of stuck locks, or a real machine's stalls.
-Does leaving out those hedges stop the refusals on thirty machines, or must the reports and the gate change too?
+**This removes one loop of the collapse. It does not stop the refusals on thirty machines.**
+
+Four generators make four markets, and with those the rig collapses too. The figures are single runs of `fleet --rate 400000 --zipf 0.99 --markets 4 --no-retries --settle 2 --seconds 0.9 --slowdown 1.5`, of 360,000 trades each.
+With 80 partitions, 4 lanes and two markets it does not collapse, even at `--slowdown 2` and without the gate.
+
+A beat that takes over 50 ms holds locks on nearly every partition, whose replicas then report that their epochs have stopped. A leader took any such report to mean that a sibling might do better, and invited one, which reported the same, and then the third.
+So each leader carried three pipelines just when it was short of time. The invited replicas also lost a trailing replica's patience, and probed. With the gate, the leaders sent 50,000 to 80,000 messages of slices a second, where one pipeline takes 30,000.
+
+Now a report of stuck locks alone calls for no hedge while the log shows a skewed market and no partition is down (`dispatch/subscriber.rs`). A replica that is late, silent or busy still gets one.
+
+| | Gate | Failed | Median; p99, ms | Frames/s |
+|---|---|---|---|---|
+| before | 40 ms | 12,537 | 235; never | 283,000 |
+| **no such hedges** | 40 ms | 2,011 | 56; 645 | 158,000 |
+| before, for 1.5 s | none | 25,700 | 902; never | 268,000 |
+| no such hedges | none | 0 | 109; 362 | 166,000 |
+| no such hedges, and probes 300 ms later | none | 0 | 101; 366 | 158,000 |
+| with hedges, but epochs count as stopped after 500 ms | none | 0 | 101; 357 | 132,000 |
+| all three of those | none | 0 | 79; 301 | 133,000 |
+| likewise | 40 ms | 80 | 55; 314 | 135,000 |
+| with hedges, but *patience*: all probes and reports wait 0.2 ms for each hint of a recent beat | none | 0 | 82; 323 | 127,000 |
+| no such hedges, and patience | 80 ms | 0 | 55; 217 | 133,000 |
+| with hedges, and crossings without a hot tag keep no cadence | none | 20,114 | 713; never | 296,000 |
+
+The run of 1.5 s had 2 s for its last answers, and the others 0.6 s, after which a trade counts as failed. Probes and lists of stuck locks, which we had blamed, follow from the hedges or are harmless without them.
+
+### On thirty machines again
+
+The rig does not price the lists of stuck locks, or a real machine's stalls. So the question was whether leaving out those hedges stops the refusals, or whether the reports and the gate must change too.
+
+These are single runs of 15 s on the same machines, in this order, each the first load of a new cluster. The build was incremental, with a switch for each try. The machines were busy, and varied from run to run: the first floor had a median of 22 ms and a p99 of 79, and other tenants took up to 4 cores.
+Every final check passed. *Quick* means that the gate forgets a delay as fast as time passes, and not at a quarter of that.
+
+| | Gate | Failed | Median; p99, ms |
+|---|---|---|---|
+| before | 40 ms | 5.6% | 47; never |
+| no such hedges, and patience | 80 ms | 5.3% | 66; never |
+| likewise | none | 20% | 437; never |
+| likewise | 40 ms, quick, at three times the rate | 50% | 4,375; never |
+| likewise | 40 ms, quick | 2.8% | 35; never |
+| **0.2.1** | | **none** | 56; 257 |
+| no such hedges, and patience, one replica to a process | none | 32% | 710; never |
+| no such hedges | 80 ms, quick | 7.8% | 71; never |
+| no such hedges, and patience | 80 ms, quick | 7.1% | 71; never |
+| before | 40 ms | 56% | never |
+| no such hedges | 40 ms, quick | 4.7% | 43; never |
+| **0.2.1** | | **none** | 98; 712 |
+| **no such hedges, as it is now** | 40 ms | 5.3% | 50; never |
+| before | 40 ms | 6.9% | 48; never |
+| no such hedges | 160 ms, quick | 7.9% | 166; never |
+
+- **No try stops the refusals.** With the gate at 40 ms they are its own: the slowest trades wait about a second for admission, and 21 to 39 ms for locks. Once it is shut it admits less than the markets offer, and beats on these machines seldom stay under 40 ms.
+- **Leaving out the hedges may make a collapse rarer.** With them, one run in three collapsed in spite of the gate, and an earlier one did at 100 ms. Without them, none of seven did with a gate of 40 to 160 ms at its usual rate. So few runs on such machines are only a hint, and the rig is the reason for keeping it.
+- **Real machines still collapse without the gate, where the rig does not.** Packing is not the reason. In the first such run the gateways changed a set's host 584 times a second, against 6 to 30 with the gate, and sent 760 local trades a second away from home.
+  So in a backlog parts of a market seem to stop counting as skewed, and the gate does not apply to those. What starts that backlog is not shown. One pipeline is still the likely difference from 0.2.1: only one replica runs each busy wallet, on whichever machine leads.
+- Patience gained nothing that two runs could show, and would report a real outage's locks up to 200 ms later. The quick gate's gain is within the noise. Neither was kept.
+
+The next thing to try is a lasting hedge for only the busiest wallets' homes and the beats' hosts, which are about ten partitions of 200. The sequencers' counters were fetched for the first three runs only.
