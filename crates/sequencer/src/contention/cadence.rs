@@ -155,6 +155,7 @@ pub struct SlowBeats {
     last_beats: [LogTime; MAX_RUNNING_BEATS],
     now: LogTime,
     recent_until: LogTime,
+    large_until: LogTime,
 }
 
 impl SlowBeats {
@@ -162,6 +163,9 @@ impl SlowBeats {
         let count = |round: usize| batches.iter().map(|it| it.counts()[round]).sum::<u32>();
         let (early, main) = (count(EARLY_ROUND), count(MAIN_ROUND));
         self.now = now;
+        if early > MIN_TELLING_BEAT {
+            self.large_until = now + 4 * max_wait;
+        }
         if early > (2 * main).max(MIN_TELLING_BEAT) {
             if now > std::mem::replace(&mut self.last_beats[0], now) + max_wait / 3 {
                 self.recent_until = now + 4 * max_wait;
@@ -173,5 +177,10 @@ impl SlowBeats {
     #[inline]
     pub fn are_recent(&self) -> bool {
         self.now < self.recent_until
+    }
+
+    /// Whether a recent beat has been large enough to be slow.
+    pub fn are_large(&self) -> bool {
+        self.now < self.large_until
     }
 }

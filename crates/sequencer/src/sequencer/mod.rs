@@ -227,7 +227,7 @@ impl Sequencer {
             let is_recent = !self.is_replaying();
             self.gateway.observe(time, &batches, is_recent, &mut self.context);
             self.router.has_contention = self.gateway.contention.is_marked(&self.context);
-            self.context.is_skewed = self.gateway.contention.has_skew();
+            self.context.has_large_beats = self.gateway.contention.has_large_beats();
         }
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
