@@ -95,7 +95,8 @@ With 80 partitions, 4 lanes and two markets it does not collapse, even at `--slo
 A beat that takes over 50 ms holds locks on nearly every partition, whose replicas then report that their epochs have stopped. A leader took any such report to mean that a sibling might do better, and invited one, which reported the same, and then the third.
 So each leader carried three pipelines just when it was short of time. The invited replicas also lost a trailing replica's patience, and probed. With the gate, the leaders sent 50,000 to 80,000 messages of slices a second, where one pipeline takes 30,000.
 
-Now a report of stuck locks alone calls for no hedge while the log shows a skewed market and no partition is down (`dispatch/subscriber.rs`). A replica that is late, silent or busy still gets one.
+Now a report of stuck locks alone calls for no hedge while the log shows a skewed market with beats of over 256 crossings, and no partition is down (`dispatch/subscriber.rs`). A replica that is late, silent or busy still gets one.
+The tries below had no condition on the size of the beats. The rig gives the same figures with it for the row in bold, and small markets keep their timing.
 
 | | Gate | Failed | Median; p99, ms | Frames/s |
 |---|---|---|---|---|
