@@ -50,6 +50,7 @@ In such seeds the load now rests if a node has not served after 10 s. The limit 
 | four builds of format 19, up to `2e898bf9` | 2,750 from 230000000, 231000000, 232000000 and 233000000 | 231000844 |
 | `bfea14d5`, with the narrower checks below | 2,500 from 240000000 | 240002058 |
 | `394fbd71`, with the fix for that seed | 100 from 262000000 | 262000091 |
+| `40129747` | 105 from 330001000 | none |
 
 **231000844 is not fixed,** though it passes on the last build's draws. It is H70 again, and resting the load did not suffice. Its chunks of 143 bytes carry one record or one deletion each, in one stream, about 45 a second. The transfer was going on steadily when the 30 s ended.
 Such a transfer takes as long as the state is large, so the check would have to count its steps, as it does for bulk rows.
