@@ -182,3 +182,10 @@ The questions, for the same size of cluster and about ten minutes:
 - The lane's commit has left the tail. **What follows the epoch has entered it,** since no second pipeline covers for a leader's machine that stalls. The same cost the drop's claims.
 - Intake rose from 0.6 to 1.9 ms, probably because the API's threads now nap.
 - From 400,000/s to 1M/s the CPU rose only from 41 cores to 61. So about 27 of the 41 are fixed costs of ticks and epochs, and a further trade costs 34 µs. Half the CPU needs cheaper ticks more than cheaper trades.
+
+## Release 0.3.0
+
+The questions, for the same 34 machines and about 25 minutes. One machine cannot run this load.
+
+1. Do the single runs of the previews hold over three runs of the release, in turn with `fcd08019`: alone, beside the drop, and through a zone's loss and empty return?
+2. What do Zipf 0.99 and 2M trades/s do to it?
