@@ -239,7 +239,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 
 ## Bugs of 0.2.0
 
-[The independent tests](independent-tests.md) says what found them, and what all fixes together cost. See also [the test of format 19's outcomes](independent-test-of-outcomes.md), [that of packing](independent-test-of-packing.md), [that of inserted keys](independent-test-of-inserts.md), [that of the chart and the manual](independent-test-of-the-chart.md), [that of watches, sent calls and the proxy](independent-test-of-storefronts.md), [that of the rarer operations](independent-test-of-rare-operations.md), [the contradictions](contradictions.md), [the eased tests](eased-tests.md), [the leads on storage](storage-leads.md) and [three reports of refusals](bugs/refusals-tried-again.md).
+[The independent tests](independent-tests.md) says what found them, and what all fixes together cost. See also [the test of format 19's outcomes](independent-test-of-outcomes.md), [that of packing](independent-test-of-packing.md), [that of inserted keys](independent-test-of-inserts.md), [the earlier verdicts on every promise](earlier-verdicts.md), [that of the chart and the manual](independent-test-of-the-chart.md), [that of watches, sent calls and the proxy](independent-test-of-storefronts.md), [that of the rarer operations](independent-test-of-rare-operations.md), [the contradictions](contradictions.md), [the eased tests](eased-tests.md), [the leads on storage](storage-leads.md) and [three reports of refusals](bugs/refusals-tried-again.md).
 
 - [L13. A resize deleted the folders of a live partition, or dropped a live lane from the cluster file](bugs/l13-resize-deletes-live-folders.md)
 - [L14. A forgotten `join` shut out a live lane or partition](bugs/l14-stray-join.md)

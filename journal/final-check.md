@@ -285,7 +285,7 @@ The checks shared 32 cores with each other and with other work. The load was 250
 
 | Check | Seeds | Amount | Result |
 |---|---|---|---|
-| [`make promises`](../tests/promises/verdicts.md) | 790000 | 137 rows | passed |
+| [`make promises`](earlier-verdicts.md#the-last-whole-run-of-make-promises) | 790000 | 137 rows | passed |
 | `resizes.py`, with both kinds of resize and the reader away; with large slots, dead partitions and cancellations | 780021, 780022 | | passed |
 | `checker run --move-slots` | 780001 | 5 hands | **failed** in one hand, by the checker's mistake below. Passed once that was corrected |
 | `checker run`, with one lane and with three | 780002, 780003 | 10 hands | **each failed** `enough` in one hand of about 2,000 writes: no roll-back, or no switch of a procedure, succeeded. All other judgements passed |
@@ -355,3 +355,30 @@ No Rust test has been deleted since `e1107c4f`, and none needed restoring.
 
 **The question,** written before the run: does the release's program keep every promise while nodes fail under load, after the last fixes? The check starts over seventy clusters, and judges waits as well as answers.
 Eight shared cores cannot hold that in the time that is left, so it takes one machine of 32 cores. Each part gets its own cores and network namespace, and each seed runs once.
+
+**The answer:** no run lost data or gave a wrong answer, but seven failed. [The verdicts](../tests/promises/verdicts.md) list every run. The program was `0.3.0+01e3dda9`, from `e1b338ef`, and the machine was held for 34 minutes.
+
+**Wrong guess:** that cores of their own would keep the load below the number of cores. A cluster of 12 to 21 nodes on two cores keeps many threads waiting, so the load stood at 120 to 220, with about a third of the processor time idle.
+
+| Failure | Traced to |
+|---|---|
+| `windows`, seed 841000: 16 answers differed from the replay | The check. It looks ids up in mid-run, once, by the time of their first use. A chosen id from 15.9 s was looked up at 47.42 s, and was absent. It was sent again at 47.79 s, and answered *unknown*. No other id in the record has an open fate. With that request placed in epoch 7809, within its own attempt, no answer differs. The folders were not kept, so its receipt was not seen. The check must look a chosen id up again at the end |
+| `relieved`, seed 830004: no slot moved | Probably [the known delay](independent-test-of-storefronts.md#rebalancing). The cluster was packed, on three cores. Over nine tenths of the costly calls were refused, and in each overload one of the source's replicas was seen not to serve. No note gave a reason |
+| the checker's seeds 2 and 7: `enough` | In one hand each, no `enable` succeeded, and in seed 7 no `disable`. Both hands had only the fault `roll-back-zone-other-user`, and lasted 14 and 22 s on two cores, so they are probably too short. The failing requests were not examined |
+| `resizes.py --founded-by`: a traceback | The check. `finalise` had to wait for a resize until the load was ending, so no read of bounded age was served, and the self-test had none to doctor. So little load ran after the upgrade |
+| `reshape`: a shrink took over 180 s | Probably the one core that it was given. Its folder was not kept. To trace it, the case ran twice on another machine. That shrink took 30 s on two cores, and on one core it advanced steadily for 140 s. Both runs held |
+| `make overload` | Not traced, and not compared with an earlier build. Commits stayed at 101 to 106% of capacity, and nothing failed afterwards |
+
+The stall of seed 830005 is a note and no failure, so its record was not kept.
+
+### Changed tests of 0.3.0
+
+| Change | As strict as before? |
+|---|---|
+| 20 more seeds for loans by proxy | Yes: an addition. If a tenth reach the path, about one redraw in eight will miss it |
+| a rotten row in a replayed loan | A little looser. It needs a rot of the very row that was lent, and silences only the check on false alarms |
+| the watch that outlives its token | It can fail: with a valid token, the same held request shows the row at a sequencer and a replica. That control was run once, and is not in the test |
+| a watch may show a rotten row until the repair | Yes. It excuses one value, and adds a demand |
+| time for each page of bulk rows, in moves and snapshots | Yes. The data bounds it, and a stall still fails |
+| time for records' pages, and a lapse after which the load rests | No, and both were taken back |
+| the exchange's kills may outlast its traffic | Yes. `verify` then demands every replica |

@@ -1,6 +1,6 @@
 # Inserted keys and timers with keys
 
-An independent test of `position()` and `timers.setWithKeys`, by a model, on the program of `fba97bf1`. **It found no lost data and no wrong answer.**
+An independent test of `position()` and `timers.setWithKeys`, by a model, on the build `0.3.0+fba97bf1`. **It found no lost data and no wrong answer.**
 The clusters were real, with two to five partitions, on two cores of a machine whose load was three times its cores.
 
 ## Method
