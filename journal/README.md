@@ -118,6 +118,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [a sequencer's other threads](sequencer-threads.md) | writers, a planner, flat row sets and extra epochs; why there is no reader |
 | [the two commits](two-commits.md) | what the epoch's stage waits for; diversion, a tick that follows the load, and one long round trip across regions |
 | [what a tick costs](cost-of-a-tick.md) | its frames and cores; eleven changes tried at random in one run, and what sets the p99 on shared machines |
+| [the tail on one machine](tail-on-one-machine.md) | twelve changes to the drivers, none kept, and the stages that are slower than in 0.2 |
 | [a zone's loss and return](returning-zone.md) | replays from a sibling, joined probes, and the copies that followed a stall |
 | [slow disks](slow-disks.md) | elections timed by measured writes; overlapping syncs, and why three in a row are the least |
 | [one sync for a lane's entries](one-sync.md) | why a lane needs no note of its end, and what a restarted member must doubt |
