@@ -84,7 +84,7 @@ The worst leader lost 1.9 cores on average, and the *best* machine of the worst 
 
 ## On one machine
 
-[The report](../docs/performance.md#against-020-on-one-machine) has the runs of `4580cc32` and `fcd08019`, and [these](earlier-figures.md#one-machine-on-a060f15b) are from before the changes above. In each round of four loads, 47 s long, the cores waited for their host for 0.1, 0.3 and 0.4 s, and with `fcd08019` for 0.3, 0.4 and 1.0 s.
+[This table](earlier-figures.md#one-machine-on-4580cc32) has the runs of `4580cc32` and `fcd08019`, and [these](earlier-figures.md#one-machine-on-a060f15b) are from before the changes above. In each round of four loads, 47 s long, the cores waited for their host for 0.1, 0.3 and 0.4 s, and with `fcd08019` for 0.3, 0.4 and 1.0 s.
 
 With 36 partitions a trade takes 0.71 to 0.76 times the release's CPU, where it took 0.73 to 0.80. The p99 is 1.08 to 1.12 times the release's. The generator was 3.0 to 3.4 ms late at p99, against 1.6 to 1.8, which may be part of that.
 The highest rate within 25 ms on 8 cores was not sought.

@@ -408,3 +408,73 @@ Single runs of previews from `e1107c4f` on, with one core and 4 GiB for each rep
 | trades with 200 items of 250 B†: the process's busiest minute; peak disk | 33%, or **64%** while catching up; 12.5 GB | 60%; 20 GB |
 | a drop of 60,000/s for 3 minutes† | **23% of claims refused.** Two replicas then ran out of memory | 70% busy |
 | a replica that is 30 minutes behind serves after; an empty one has its state after | **about 320; 150 s** | 120 s |
+
+## Checkout on `267afb84`
+
+`make speed` runs [these loads](../tests/speed/run.py), each for 30 s on a new cluster. The machine was an idle 32-core virtual machine (AMD EPYC) with one disk.
+
+| Load | Measured | Target |
+|---|---|---|
+| 8 cores, 1M players, 15% crossing, 250,000 trades/s | **49, 29, 28 ms** | 25 ms |
+| its CPU-seconds a million | **26.7, 27.0, 26.8** | 25 |
+| 250,000/s at Zipf 0.99 | **2.4%, 10%, 0.1% failed** | 25 ms |
+| 200,000 claims/s on one key, with buyers on 12 partitions | **87 ms; 2.2%, 0.5% failed** | 25 ms |
+| 12 partitions, 4 lanes, 24,000 trades/s | 12, 12, 12 ms | 15 ms |
+| its CPU-seconds a million | 161, 161, 158 | 175 |
+| beside a drop of 60,000/s with bots: trades | 13.4, 13.1, 14.6 ms | 15 ms |
+| its claims | 15.8, 15.2, 17.2 ms | 20 ms |
+| there, the epoch leader; a lane's leader is paused for 2 s, and later killed and restarted: the worst second of one run | 34; 20 ms | 40 ms |
+
+Those figures leave out a claim's [preview](../ARCHITECTURE.md#words-of-the-code), which adds two round trips and up to one tick. [With it](bugs/h11-skew-and-drop.md#cost), the claims' p99 is about at its target.
+
+These had one run each.
+
+| Load | Measured | Target |
+|---|---|---|
+| 400,000 trades/s on all 32 cores for 12 minutes: the worst minute | 23.9 ms | 25 ms |
+| with the backup and a feed at 120,000/s: CPU; p99 | 1.29; **1.22** times as much | 1.3; 1.2 times |
+| there, the feed's lag at p99; the backup's; its bytes a trade | 87 ms; 1.0 s; 112 | 0.1; 5 s |
+| growing from 2 partitions to 16 and shrinking to 4, beside a drop: the worst second | **54 ms** | 50 ms |
+| five times capacity, from a client that slows down, and one that does not: the worst second's commits | **77%, 77%** | 90% of capacity |
+| there, the refusals | **53, 82 ms** | 50 ms |
+
+## One machine on `4580cc32`
+
+This is `4580cc32`, a preview, in turn with `fcd08019`, both without a compiler profile, on an idle AMD EPYC of 32 cores. Each run took 6 s, by `tools/experiment` with these flags. `fcd08019` cannot pack.
+*8 cores* is `--partitions 2 --lanes 1 --server-cpus 0-7 --client-cpus 8-15 --up=--cache-mb=2048`.
+
+| Load | | Measured | `fcd08019` | Target |
+|---|---|---|---|---|
+| `--partitions 36 --lanes 3 --packed --up=--delay-ms=1 -- --rate 72000` | p99 | **25.5, 26.3, 26.9 ms** | 22.7, 24.4, 25.0 ms | 0.7 times |
+| | CPU-s a million | **119, 125, 132** | 166, 169, 173 | half |
+| 8 cores, `-- --rate 200000` | p99 | **32, 28, 56 ms** | 32, 29, 62 ms | 25 ms |
+| | CPU-s a million | **30, 30, 34** | 34, 32, 34 | 0.7 times |
+| there, `--rate 150000 --zipf 0.99` | p99 | **48, 44, 110 ms** | 26, 33, 39 ms | 25 ms |
+| | CPU-s a million | **42, 42, 42** | 41, 43, 43 | 0.7 times |
+| there, `--rate 0 --drop-rate 150000` | p99 | **107 ms; 8.6%, 3.3% failed** | 67 ms; 5.5%, 8.0% failed | 25 ms |
+| | CPU-s a million | **44, 49, 45** | 46, 51, 50 | 0.7 times |
+
+At Zipf 0.99 the p99 is worse than 0.2.0's, [most of all in the stage `admission`](cost-of-a-tick.md#on-one-machine).
+
+## Order books and watches, in previews
+
+These are previews on that kind of machine, with 8 partitions, 2 lanes, a delay of 1 ms and 16,000 trades/s among 100,000 players. The runs took 5 to 8 s.
+
+| Load | Measured | Target |
+|---|---|---|
+| [one order book](sent-calls.md#what-it-reaches), `--order-rate 15000`, one run: orders; trades | 61; 27 ms, where trades alone take 20 | |
+| `--order-rate 20000`: orders committed a second | **18,023; 15,758; 17,302.** The rest were refused | all, within 50 ms |
+| `--cheapest-rate 10000`: buys of the cheapest lot | 43, 39, 43 ms | |
+| [every player is watched](watches.md#numbers), with 10 reads of bounded age a trade: the median of six runs' p99s for trades | **29% higher** | a fifth |
+
+## Other databases beside `a35ddc24`
+
+This is `a35ddc24`, a preview. Three replicas on 8 cores, with 1M players. `make compare FLAGS='--rate 200000 --drop-rate 160000'` gave the first two rows, in one run of 15 s. Lockstep committed all that it was offered, with p99s of 29, 67 and 87 ms.
+The others ran in a closed loop, at their fastest. The last two rows are [earlier medians of three](figures/compare.csv), from the same kind of machine.
+
+| Commits a second | Even | Zipf 0.99 | One key | CPU-seconds a million, even |
+|---|---|---|---|---|
+| Lockstep, 15% crossing | 200,000 | 200,000 | 160,000 | 30 |
+| PostgreSQL 15, serializable | 14,389 | 4,731 | 939 | 418 |
+| etcd 3.4 | 6,606 | 2,669 | 563 | 953 |
+| Redis 7.0: one shard, and a failover can lose writes | 66,061 | 60,355 | 78,842 | 37 |

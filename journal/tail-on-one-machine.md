@@ -9,7 +9,7 @@ On one machine the p99 was [no better than `fcd08019`'s, or worse](cost-of-a-tic
 ## The method
 
 As in [the earlier trial](cost-of-a-tick.md#a-trial-of-eleven-changes-at-once), one program had all the changes behind switches, which it drew anew in each second. A fit of the logarithms of each second's p99 gives each change's own effect.
-The program was `db1ed5e5` without a compiler profile, on an idle AMD EPYC of 32 cores, with [the report's loads](../docs/performance.md#against-021-on-one-machine). A cell has three runs of 40 to 70 s.
+The program was `db1ed5e5` without a compiler profile, on an idle AMD EPYC of 32 cores, with [the report's loads](../docs/performance.md#against-020-on-one-machine). A cell has three runs of 40 to 70 s.
 After the first trial, the worst 15% of the seconds were capped, since a few collapses had decided its fits on 8 cores.
 
 | First trial: the p99, in % | 36 partitions | 8 cores, even, 200,000/s | Zipf 0.99, 150,000/s |
