@@ -908,7 +908,9 @@ def doctored(record):
         yield part, without(part, "/call/alarm")
         yield part, edit(part, timers_of, postpone)
     yield "restored ids", edit("restores", lambda r: any(map(is_found, r["attempts"])), forget)
-    yield from doctored_views(record)
+    # A cluster serves no read of bounded age until it is upgraded, which may be too late.
+    if record["views"] or not any(event[0] == "finalised" for event in record["events"]):
+        yield from doctored_views(record)
     if record["orders"]:
         yield from doctored_exchange(record)
     if record["jobs"]:
