@@ -243,5 +243,6 @@ def test_the_last_releases_clients_and_examples_work_unchanged(commit: str, suit
     (release / "lockstep").symlink_to(LOCKSTEP)
     (release / "examples/conform").symlink_to(old / "conform")
     env = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
+    subprocess.check_call(["tools/setup.sh", "typescript"], cwd=old / "source")
     command = [sys.executable, "-m", "pytest", f"tests/end-to-end/{suite}"]
     subprocess.check_call(command, cwd=old / "source", env=env)
