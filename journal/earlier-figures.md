@@ -478,3 +478,20 @@ The others ran in a closed loop, at their fastest. The last two rows are [earlie
 | PostgreSQL 15, serializable | 14,389 | 4,731 | 939 | 418 |
 | etcd 3.4 | 6,606 | 2,669 | 563 | 953 |
 | Redis 7.0: one shard, and a failover can lose writes | 66,061 | 60,355 | 78,842 | 37 |
+
+## Thirty machines on `26d7aeb5`
+
+This is `26d7aeb5`, a preview, after `fcd08019` on the same machines, both without a compiler profile, by [`tools/fleet`](../tools/fleet). 200 partitions and 10 lanes ran on 30 virtual machines of 8 cores, with a round trip of 2 ms, and 4M players with four small items.
+Each machine's replicas shared a process, which `fcd08019` cannot do. These are single runs of 10 to 24 s. Other tenants took 0.4 to 0.6 cores of the mean machine, and up to 4.1. The *floor* is a bare chain of nine hops and two fsyncs.
+
+| Load | Measured | `fcd08019` | Target |
+|---|---|---|---|
+| the floor | 22 ms | 22 ms | |
+| 400,000 trades/s | **43 ms** | 45 ms | 25 ms, or the floor |
+| its CPU-seconds a million | **89** | 157 | half |
+| at Zipf 0.99 | **2.6% refused** | 86 ms | none refused |
+| 2M trades/s | **5.5% refused** | | 100 ms |
+| a zone is killed for 6 s beside a drop with bots: the trades' worst second at the loss; at the return | **103; 614 ms** | | 100 ms |
+| there, refused at the return: trades; claims | **3,239; 37,937** | | none |
+
+Without a drop, [a zone's loss and return](returning-zone.md) refused nothing, and the worst second took 139 ms. [The journal](earlier-figures.md#thirty-machines-on-307a79af) has three runs of each version on busier machines, and [says where the time goes](where-the-time-goes.md).

@@ -189,3 +189,21 @@ The questions, for the same 34 machines and about 25 minutes. One machine cannot
 
 1. Do the single runs of the previews hold over three runs of the release, in turn with `fcd08019`: alone, beside the drop, and through a zone's loss and empty return?
 2. What do Zipf 0.99 and 2M trades/s do to it?
+
+`e1b338ef`, packed, against `fcd08019`, both without a profile. Each row is a new cluster: the floor, a plain run, the drop, and then the zone. Every final check passed. [The report](../docs/performance.md#thirty-machines) has the other loads.
+
+| In this order | Median; p99, ms | CPU-s a million | Cores taken, of 8: mean; most | Floor: median; p99 | Generators late, p99 | The slowest 1% inside the cluster: the lane's commit; the epoch; what follows it |
+|---|---|---|---|---|---|---|
+| 0.3.0, before a generator was replaced | 52; 234 | 122 | not read | 19; 87 | 112 | 26; 45; 60 |
+| 0.3.0 | 49; 419 | 123 | 1.9; 4.9 | 34; 103 | 285 | 31; 44; 67 |
+| `fcd08019` | 62; 293 | 164 | 2.0; 5.5 | 43; 89 | 144 | 123; 37; 5 |
+| 0.3.0 | 40; 150 | 118 | 1.5; 5.1 | 32; 77 | 53 | 18; 27; 23 |
+| `fcd08019` | 64; 623 | 170 | 2.3; 5.2 | 26; 61 | 245 | 200; 45; 4 |
+| 0.3.0 | 39; 147 | 122 | 1.8; 4.8 | 29; 67 | 8 | 48; 53; 54 |
+| `fcd08019` | 32; 120 | 174 | 1.4; 5.0 | 19; 56 | 5 | 128; 35; 5 |
+
+- **These were the busiest machines yet, and the clients' p99s follow the generators' lateness.** One generator lost four cores, and was replaced after the first row. That did not help, since another then lost as many. The first row's drop refused 1,250 trades and 66 claims, and its run with a fault was mistyped and never began.
+- **A trade costs 0.71 of what it did,** where quieter machines had shown 0.57.
+- **The tail has moved, and has not shrunk.** The lane's commit takes 18 to 48 ms of it, where it took 123 to 200. What follows the epoch takes 23 to 67, where it took 5. That is the price of one pipeline, whose machine nothing covers for, and the first thing to win back.
+- The zone was down from about the 6th to the 14th measured second. Its first sequencer was ready 16 to 33 s after its start in both versions, so after the load had ended. In the last run of 0.3.0, the two seconds after the return held the whole tail, and 7,801 of the 11,425 failures ended *unknown*.
+- Zipf 0.99 ran once for each, after the zone's return, when that zone may not have caught up. 2M trades/s was left out, since these generators could not keep 400,000 on time.

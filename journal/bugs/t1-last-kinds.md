@@ -101,3 +101,14 @@ An independent review, by a model, found neither as strict as before: one change
 An independent review, by a model, narrowed three. The load rests for tiny chunks only while a replica that has fetched state does not serve, and not for any node.
 It rests beside a change log of 12 to 40 KB only in seeds that write such values. A call that has rolled must keep the keys that its caller declared, where any keys had passed.
 The bounds on slices and sent logs, and a backlog's stages, were left. Remnants have no bound in any seed, and only stories and unit tests check that the cache gives way.
+
+## Fresh seeds of 0.3.0
+
+Of 3,000 seeds from 340000000, on `e1b338ef`, five fail. None shows a wrong answer or a lost write in a cluster, and none is traced. Begin with the first, which may be a backup that cannot be restored.
+
+| Seed | Its check |
+|---|---|
+| 340002708 | a restore to a backup's end is refused, since `progress/2` is missing. The backup was new, its target had been failing, and slots had begun to move to partition 2 |
+| 340002853, 340002890 | fresh requests did not commit in time after the healing. All nodes served, and the sequencers called many keys backlogged. In the first, no replica had completed an epoch after 6777, and the head was 6856 |
+| 340000797 | while all of partition 0 was down, 4 of 186 requests that did not name it had no outcome in time. That resembles H11 |
+| 340000987 | a sequencer held 257,494 bytes of slices, where its share was 78,606 |
