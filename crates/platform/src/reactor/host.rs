@@ -241,7 +241,7 @@ impl Host {
         (state.seats[seat].closes_at, state.running) = (None, state.running + 1);
         state.closer.take_if(|closer| *closer == seat);
         let work = state.usual_turn * state.due.len() as u32;
-        let shares = if state.is_patient() { 0.0 } else { work.div_duration_f32(RELIEF_AFTER) };
+        let shares = if state.is_patient() { 0.0 } else { work.div_duration_f32(RELIEF_AFTER) * if lockstep_model::trial::on(b'r') { 4.0 } else { 1.0 } };
         let threads = self.max_round_threads.min(1 + shares as usize);
         (state.running + state.waking..threads).for_each(|_| state.wake_a_sleeper());
         let began = (!state.due.is_empty()).then(Instant::now);
