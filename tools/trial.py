@@ -6,6 +6,7 @@ LOADS = {
     "36": (["--partitions", "36", "--lanes", "3"] + ["--packed"] * (not old), "--delay-ms=1", "--rate 72000"),
     "even": (EIGHT, "--cache-mb=2048", "--rate 200000"),
     "zipf": (EIGHT, "--cache-mb=2048", "--rate 150000 --zipf 0.99"),
+    "mild": (EIGHT, "--cache-mb=2048", "--rate 130000 --zipf 0.99"),
     "key": (EIGHT, "--cache-mb=2048", "--rate 0 --drop-rate 120000"),
 }
 def on(second, letter):
@@ -36,9 +37,11 @@ for spec in sys.argv[1:]:
         for k, v in node["counters"].items():
             if re.search("^throttled_|hedge|gate_full|leader_ch|elections|handover|handed", k) and v: counts[k[-14:]] = counts.get(k[-14:], 0) + v
     if counts and drawn: print(" ", *(f"{k}={v}" for k, v in counts.items()))
+    if not drawn and name != "36": print("  ", *(min(999, round(s["p99_ms"])) for s in c["per_second"]))
     if drawn:
         wall = int(re.search(r"wall (\d+)", done.stdout)[1])
         rows = [[1] + [on(wall + i, l) - 0.5 for l in drawn] for i in range(len(c["per_second"]))]
-        for label, ys in [("p50", [s["p50_ms"] for s in c["per_second"]]), ("p99", [s["p99_ms"] for s in c["per_second"]]), ("late", [s["late_p99_ms"] for s in r["generator"]["per_second"]])]:
-            b, se = fit(rows, [math.log(min(max(y, .01), 200)) for y in ys])
+        for label, ys in [("p50", [s["p50_ms"] for s in c["per_second"]]), ("p99", [s["p99_ms"] for s in c["per_second"]])]:
+            top = sorted(ys)[len(ys) * 85 // 100]
+            b, se = fit(rows, [math.log(min(max(y, .01), top)) for y in ys])
             print(f"  {label} {math.exp(b[0]):.1f} se{100 * se:.1f}", *(f"{l}{100 * v:+.1f}" for l, v in zip(drawn, b[1:])))

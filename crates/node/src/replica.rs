@@ -264,7 +264,7 @@ fn run_core(
         let is_patient = core.is_patient();
         reactor.seat().set_patient(is_patient);
         let on = lockstep_model::trial::on;
-        threads::set_class(if is_patient { if on(b'b') { 2 } else { 0 } } else if on(b's') { 1 } else { 0 });
+        threads::set_class(if is_patient { if on(b'i') { 2 } else { 0 } } else if on(b's') { 1 } else { 0 });
         core.turn_took(reactor.now() - now);
         vitals.tick(now, reactor, || core.status(now).counters);
         doubted.review(now, || {
