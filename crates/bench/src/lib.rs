@@ -206,10 +206,7 @@ impl Run {
         books: &mut Books,
         mut watchers: Option<Watchers>,
     ) -> Result<Results> {
-        let past = (std::time::UNIX_EPOCH.elapsed().unwrap() + LEAD_TIME).subsec_nanos();
-        let start = Instant::now() + LEAD_TIME + Duration::from_nanos(1_000_000_000 - u64::from(past));
-        let wall = std::time::UNIX_EPOCH.elapsed().unwrap() + (start - Instant::now());
-        eprintln!("wall {}", wall.as_secs_f64().round() as u64 + u64::from(self.args.warmup));
+        let start = Instant::now() + LEAD_TIME;
         let spawn = |thread| {
             let run = self.clone();
             tokio::task::spawn_blocking(move || {

@@ -261,10 +261,7 @@ fn run_core(
         changes.run(take(Urgency::Changes));
         tables.let_checkpoint_rest(core.checkpoint_has_time());
         background.run(take(Urgency::Background));
-        let is_patient = core.is_patient();
-        reactor.seat().set_patient(is_patient);
-        let on = lockstep_model::trial::on;
-        threads::set_class(if is_patient { if on(b'i') { 2 } else { 0 } } else if on(b's') { 1 } else { 0 });
+        reactor.seat().set_patient(core.is_patient());
         core.turn_took(reactor.now() - now);
         vitals.tick(now, reactor, || core.status(now).counters);
         doubted.review(now, || {

@@ -70,21 +70,3 @@ pub fn prefer_short_slices() {
         }
     }
 }
-
-#[expect(unsafe_code, reason = "rustix lacks these calls")]
-pub fn set_class(class: u8) {
-    thread_local!(static CLASS: Cell<u8> = const { Cell::new(0) });
-    if CLASS.replace(class) == class {
-        return;
-    }
-    unsafe {
-        let mut attributes: libc::sched_attr = std::mem::zeroed();
-        let bytes = size_of_val(&attributes);
-        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, bytes, 0) == 0 {
-            attributes.sched_policy = (if class == 2 { libc::SCHED_IDLE } else { libc::SCHED_OTHER }) as u32;
-            attributes.sched_flags = 1;
-            attributes.sched_runtime = if class == 1 { 700_000 } else { 0 };
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
-        }
-    }
-}

@@ -140,7 +140,7 @@ impl Commands {
     /// The commands for one turn of the core. If any are left, the core's next wait ends at once.
     pub fn take_turn(&self) -> Vec<Command> {
         let (now, mut news) = (Instant::now(), self.news.lock().unwrap());
-        if news.may_gather(now) && !lockstep_model::trial::on(b'g') {
+        if news.may_gather(now) {
             return Vec::new();
         }
         (news.weight, news.is_announced, news.taken_at) = (0, false, Some(now));

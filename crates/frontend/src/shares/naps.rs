@@ -110,7 +110,7 @@ impl Habit {
         }
         let nap = ((next_batch? - now) / 2).min(MAX_NAP);
         let pays = nap >= MIN_NAP.max(self.interval * MIN_GATHERED);
-        (pays && !lockstep_model::trial::on(b'n') && !has_urgent && bytes < BULK_BYTES).then_some(nap)
+        (pays && !has_urgent && bytes < BULK_BYTES).then_some(nap)
     }
 }
 

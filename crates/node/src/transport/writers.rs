@@ -75,9 +75,6 @@ impl Writers {
 
     /// How many writers are worth waking for so many frames.
     pub fn wanted_for(&self, frames: usize) -> usize {
-        if lockstep_model::trial::on(b'w') {
-            return 0;
-        }
         let least = usize::from(self.is_core_busy && frames >= FRAMES_PER_WRITER_WHEN_BUSY);
         (frames / FRAMES_PER_WRITER).max(least).min(self.max_threads)
     }

@@ -241,21 +241,12 @@ impl Host {
         (state.seats[seat].closes_at, state.running) = (None, state.running + 1);
         state.closer.take_if(|closer| *closer == seat);
         let work = state.usual_turn * state.due.len() as u32;
-        let shares = if state.is_patient() { 0.0 } else { work.div_duration_f32(RELIEF_AFTER) * if lockstep_model::trial::on(b'r') { 4.0 } else { 1.0 } };
+        let shares = if state.is_patient() { 0.0 } else { work.div_duration_f32(RELIEF_AFTER) };
         let threads = self.max_round_threads.min(1 + shares as usize);
         (state.running + state.waking..threads).for_each(|_| state.wake_a_sleeper());
         let began = (!state.due.is_empty()).then(Instant::now);
-        let is_patient = state.is_patient();
         drop(state);
         let next = turn(events);
-        if is_patient && next.is_some_and(|it| it <= self.now()) {
-            if lockstep_model::trial::on(b'y') {
-                thread::yield_now();
-            }
-            if lockstep_model::trial::on(b'q') {
-                thread::sleep(Duration::from_micros(20));
-            }
-        }
         let took = began.map(|it| it.elapsed().min(RELIEF_AFTER));
         let mut state = self.lock();
         state.usual_turn = took.map_or(state.usual_turn, |took| (state.usual_turn + took) / 2);

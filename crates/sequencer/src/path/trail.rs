@@ -96,7 +96,7 @@ impl Trail {
     pub fn release(&mut self, head: Epoch, now: Time, tuning: &PathTuning) -> bool {
         let (before, (next, due)) = (self.released, self.next);
         if now >= due {
-            (self.released, self.next) = (next, (head, now + tuning.trail / if lockstep_model::trial::on(b't') { 3 } else { 1 }));
+            (self.released, self.next) = (next, (head, now + tuning.trail));
         }
         self.released > before
     }
