@@ -58,3 +58,5 @@ Two pairs of 30 s each on 8 cores, in which the host was quiet. In a third pair 
 
 The commits are as quick as before. What follows them is not, and admission probably follows that, since the only gate that counted a refusal was the partition's.
 The likely cause is the design: `fcd08019` answered from the first of three replicas, and now one replica's wait for a core is the trade's. The hedge fired about five times a second, but its sibling must first run 30 to 60 ms of epochs on the same full cores.
+
+The trials are in the commits `5c1ab0a6` to `4f1f8b6e`, and the script that ran the figures of 0.3.0 is in `273a6751`. All were reverted.
