@@ -71,7 +71,8 @@ async fn call(hub: &Arc<WatchHub>, partition: PartitionId, failures: usize) -> R
         }
         let mut updates = response.into_inner();
         let mut needed_at = Instant::now();
-        while let Some(api::WatchUpdates { updates }) = unless_silent(updates.message()).await? {
+        while let Some(api::WatchUpdates { updates, .. }) = unless_silent(updates.message()).await?
+        {
             updates.iter().map(|it| it.epoch).max().inspect(|&epoch| hub.host.see(epoch));
             if hub.change(|state| state.hear(partition, updates)) {
                 needed_at = Instant::now();
