@@ -20,13 +20,13 @@ from wildcard import matches
 CASES: dict[str, list[Json]] = json.loads((ROOT / "clients/cases.json").read_text())
 COMMANDS = {
     "rust": ["target/release/examples/conform"],
-    "go": ["target/go/conform"],
+    "go": ["target/go/conform-race"],
     "python": [sys.executable, "clients/python/tests/conform.py"],
     "typescript": ["node", "clients/typescript/dist/test/conform.js"],
 }
 # Neither touches a program that is up to date, which another test may be running.
 BUILDS = {
-    "go": "go build -race -o ../../target/go/conform ./internal/conform",
+    "go": "go build -race -o ../../target/go/conform-race ./internal/conform",
     "typescript": "npm run --silent prepare",
 }
 # Less than any client takes to give up on a connection, so only a hedge gets round a paused node.
