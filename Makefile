@@ -3,10 +3,10 @@
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
-READER := crates/migrate/read-rocksdb/Cargo.toml
 PYTHON := target/python/bin/python -m
+IDLE := chrt --idle 0
 
-.PHONY: build previous-program rocksdb-reader fast dist quick checker test all-targets drivers lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed overload hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build previous-program rocksdb-reader fast dist quick checker test test-tools all-targets drivers lint test-protocol test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed overload hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
@@ -19,9 +19,7 @@ previous-program:
 
 # `lockstep migrate` needs this program for formats 5 to 14. RocksDB takes half an hour of CPU time to compile.
 rocksdb-reader:
-	@tools/setup.sh libclang
-	cargo build --release --locked --manifest-path $(READER) --target-dir target/rocksdb
-	install -CD -t target/release target/rocksdb/release/lockstep-read-rocksdb
+	tools/rocksdb-reader
 
 # The program as it is released, in target/fast: compiled by a profile of its own runs, which takes some minutes to record.
 fast:
@@ -47,16 +45,42 @@ checker:
 	cd tests/checker && CGO_ENABLED=0 go build -o ../../bin/checker .
 	cc -shared -fPIC -o bin/clock_shift.so tests/promises/clock/shift.c
 
-# Everything is installed and compiled first. The parts then run side by side, or in turn on a small machine.
-# The Rust tests and the bugs' scripts come after them: with all those clusters starting at once, a slow disk stalls them all.
-TEST_PARTS := test-clients test-checker test-console lint
+# Each part of `make test` is a target, and starts as soon as those that it waits for have ended. journal/quicker-suite.md says why in this order.
+BUILDS := test-tools all-targets previous-program rocksdb-reader drivers
+CHECKS := lint test-protocol test-clients test-rust test-checker test-console test-bugs
 test:
-	@tools/setup.sh rustfmt clippy chromium cpp curl dotnet dpkg go go1.24 haproxy java kubernetes node openssl postgres prometheus python typescript wasm
-	@$(MAKE) --no-print-directory all-targets previous-program rocksdb-reader
-	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
-	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
-	sync --file-system target
-	@$(MAKE) --no-print-directory --keep-going test-rust test-bugs
+	@rm -rf target/parts
+	@tools/part compilers tools/setup.sh libclang rustfmt clippy
+	-@$(MAKE) --no-print-directory --keep-going --jobs $(CHECKS:%=part/%)
+	@tools/part --sum compilers $(BUILDS) $(CHECKS)
+
+# A part runs with the builds taken as done, so that none replaces a file that another part is using. A check that fails holds up no other.
+PART = tools/part $* env MAKEFLAGS= $(MAKE) --no-print-directory $(addprefix --assume-old=,$(filter-out $*,$(BUILDS))) $*
+.PHONY: $(BUILDS:%=part/%) $(CHECKS:%=part/%) flushed
+$(BUILDS:%=part/%): part/%:
+	@$(PART)
+$(CHECKS:%=part/%): part/%:
+	@$(PART) || true
+
+# Or the nodes' first syncs wait for the compiler's gigabytes.
+flushed: $(BUILDS:%=part/%)
+	@sync --file-system target
+
+part/previous-program: part/all-targets
+part/drivers: part/test-tools
+# These only compute, on the cores that the others leave idle.
+part/test-protocol: part/all-targets
+part/lint: part/test-tools part/rocksdb-reader part/drivers
+# These start real clusters, and mostly wait. They form two queues, or one on a machine of under 8 cores.
+part/test-clients: flushed
+part/test-rust: part/test-clients
+part/test-checker: part/test-rust
+part/test-console: part/test-checker
+part/test-bugs: flushed $(shell [ $$(nproc) -ge 8 ] || echo part/test-console)
+
+BUG_TOOLS := cpp curl dotnet haproxy java nginx openssl prometheus python
+test-tools:
+	@tools/setup.sh $(BUG_TOOLS) chromium dpkg go go1.24 kubernetes node postgres typescript wasm
 
 # The tests' libraries turn on more features of shared crates. So `build` would compile the workspace
 # a second time, and replace the program under the parts that are running it.
@@ -64,12 +88,12 @@ all-targets:
 	@tools/setup.sh
 	cargo build $(SELECT) --all-targets
 
-lint: all-targets rocksdb-reader
+# Clippy has a folder of its own, since cargo locks the folder that it works in.
+lint: rocksdb-reader
 	@tools/setup.sh rustfmt clippy cpp dotnet go go1.24 java python typescript wasm
 	cargo fmt --all --check
-	cargo fmt --manifest-path $(READER) --check
-	chrt --idle 0 cargo clippy --release --locked --manifest-path $(READER) --target-dir target/rocksdb -- -D warnings
-	chrt --idle 0 cargo clippy $(SELECT) --all-targets -- -D warnings
+	$(IDLE) tools/rocksdb-reader --lint
+	$(IDLE) cargo clippy $(SELECT) --all-targets --target-dir target/clippy -- -D warnings
 	for module in clients/go tests/checker tests/hostile tools/fleet/floor; do (cd $$module && ! gofmt -l . | grep . && go vet ./...) || exit; done
 	cd tests/promises && PATH="$(CURDIR)/target/go1.24/bin:$$PATH" go vet ./...
 	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
@@ -77,9 +101,15 @@ lint: all-targets rocksdb-reader
 	tools/thin-clients
 	sdk/lint.sh
 
+# The cores and the simulator. No result depends on real time, so they yield even to the nodes' background threads.
+PROTOCOL := consensus|executor|membership|model|sequencer|sim
+test-protocol: all-targets
+	ONLY='$(PROTOCOL)' $(IDLE) tools/rust-tests $(SELECT)
+
+# The other crates, and the examples in all crates' comments.
 test-rust: all-targets previous-program rocksdb-reader
 	@tools/setup.sh prometheus python
-	tools/rust-tests $(SELECT)
+	EXCEPT='$(PROTOCOL)' tools/rust-tests $(SELECT)
 	cargo test $(SELECT) --doc --quiet
 
 # The clients, the API's descriptions and the documents' examples, against real clusters. They mostly wait, so two to eight run at once.
@@ -87,38 +117,38 @@ test-clients: all-targets previous-program rocksdb-reader
 	@tools/setup.sh cpp curl dotnet dpkg go haproxy java kubernetes node openssl postgres prometheus python typescript wasm
 	examples/check-build.sh marketplace exchange
 	clients/generate.sh --check
-	cd clients/go && go test ./...
+	cd clients/go && go test -v ./...
 	cd clients/typescript && npm run --silent prepare && npm test
 	$(PYTHON) pytest --dist loadgroup --no-loadscope-reorder --numprocesses $$(( $$(nproc) / 2 + 1 )) --maxprocesses 8
 
-# The programs through which scripts drive the four clients, and the AssemblyScript compiler.
+# The programs through which scripts drive the clients, and the AssemblyScript compiler.
 drivers: all-targets
-	@tools/setup.sh go node python typescript
+	@tools/setup.sh cpp dotnet go java python typescript npm:examples/marketplace
+	tools/thin-clients
 	cd clients/go && go build -o ../../target/go/conform ./internal/conform
 	cd clients/typescript && npm run --silent prepare
-	cd examples/marketplace && npm ci --no-audit --no-fund --loglevel=error
 
 # The quick reproductions of bugs that are fixed.
 test-bugs: drivers previous-program rocksdb-reader
-	@tools/setup.sh python openssl
+	@tools/setup.sh $(BUG_TOOLS)
 	target/python/bin/python tests/bugs/run target/release/lockstep --quick --cores $$(( $$(nproc) > 1 ? 2 : 1 )) --seconds 300
 
 test-checker: all-targets checker
-	cd tests/checker && go test ./...
+	cd tests/checker && go test -v ./...
 	$(CHECK) --seed 1 --lanes 1 --partitions 2
 
 test-console: all-targets
-	@tools/setup.sh chromium node
-	cd crates/console/browser && npm ci --no-audit --no-fund --loglevel=error && npm test
+	@tools/setup.sh chromium npm:crates/console/browser
+	cd crates/console/browser && npm test
 
 # The open bugs are expected to show, and to be those that docs/known-issues.md lists.
-known-issues: build
-	@tools/setup.sh python openssl
+known-issues: drivers previous-program
+	@tools/setup.sh $(BUG_TOOLS)
 	target/python/bin/python tests/bugs/run target/release/lockstep --expected-failures --seconds 200
 
 # Every reproduction of a known bug, open or fixed, compared with tests/bugs/bugs.toml. BUGS names some.
 bugs: drivers previous-program rocksdb-reader
-	@tools/setup.sh python openssl postgres strace
+	@tools/setup.sh $(BUG_TOOLS) postgres strace
 	tools/old-programs a27f4ec4 40f6e8df
 	target/python/bin/python tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
 

@@ -3,12 +3,11 @@
 set -eu
 cd "$(dirname "$0")"
 
-../tools/setup.sh node
 built=$(mktemp -d)
 trap 'rm -r "$built"' EXIT
 for name in "$@"; do
+    ../tools/setup.sh "npm:examples/$name"
     cd "$name"
-    npm ci --no-audit --no-fund --loglevel=error
     npm run --silent build -- --outFile "$built/$name.wasm"
     if ! cmp -s "$built/$name.wasm" "$name.wasm"; then
         echo "$name.wasm is out of date: run \`npm run build\` in $PWD and commit it" >&2
