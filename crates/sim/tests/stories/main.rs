@@ -3,6 +3,7 @@
 mod backups;
 mod balance;
 mod callable;
+mod cases;
 mod catalog;
 mod checkout;
 mod cohorts;

@@ -12,6 +12,8 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, Wait};
 use lockstep_sim::{Backup, Kind, MS, SECOND, Scenario, World};
 
+use crate::cases::play_each;
+
 /// Plays a scenario in which some draws meet a known issue, whose failure has these words.
 fn play_excusing(known_failure: &str, scenario: Scenario) {
     if let Err(panic) = panic::catch_unwind(|| World::play(scenario))
@@ -121,18 +123,18 @@ fn redraw(seed: u64, draw: u64) {
 /// About one draw in seven once failed.
 #[test]
 fn a_tokens_large_writes_do_not_starve_its_small_ones() {
-    (0..40).for_each(|draw| redraw(3333, draw));
+    play_each(0..40, |draw| redraw(3333, draw));
 }
 
 /// A new row of a large tag takes two loads, and this cache of 2 KB is always full. About one draw in five once hung.
 #[test]
 fn a_moves_target_applies_a_page_though_its_cache_is_full() {
     World::play(Scenario::draw(120_002_900));
-    for draw in (50..74).step_by(2) {
+    play_each((50..74).step_by(2), |draw| {
         let mut scenario = Scenario { seed: 1_000_000 + draw, ..Scenario::draw(120_002_900) };
         (scenario.kinds[Kind::Bulk], scenario.kinds[Kind::Alarm]) = (6, 20);
         World::play(scenario);
-    }
+    });
 }
 
 #[test]

@@ -12,6 +12,8 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Costs, Kind, MS, Micros, SECOND, Scenario, Slowness, World};
 
+use crate::cases::play_each;
+
 const TOPOLOGY: Topology = Topology { lanes: 3, partitions: 6 };
 const FOR_GOOD: Micros = 3600 * SECOND;
 /// Answers are looked for this often.
@@ -229,16 +231,17 @@ fn stutters() -> impl Iterator<Item = (Slowness, u64)> {
     let seeds = std::env::var("STUTTER_SEEDS").unwrap_or("2..21".into());
     let (first, end) = seeds.split_once("..").expect("a range");
     let seeds = first.parse().unwrap()..end.parse().unwrap();
-    seeds.inspect(|seed| println!("seed {seed}")).map(|seed| (STUTTER, seed))
+    seeds.map(|seed| (STUTTER, seed))
 }
 
-/// Slows the chosen machines in each way in turn. They lead `groups` groups at most.
+/// Slows the chosen machines in each way. They lead `groups` groups at most.
 fn slow_machines_are_routed_around(
     ways: impl Iterator<Item = (Slowness, u64)>,
     groups: u64,
-    choose: impl Fn(&Market) -> Vec<NodeId>,
+    choose: impl Fn(&Market) -> Vec<NodeId> + Sync,
 ) {
-    for ((slowness, seed), has_stragglers) in ways.flat_map(|it| [(it, false), (it, true)]) {
+    let cases = ways.flat_map(|it| [(it, false), (it, true)]);
+    play_each(cases, |((slowness, seed), has_stragglers)| {
         let mut market = Market::open(scenario_of(seed));
         let (healthy, slow) = (market.trade(SECOND), choose(&market));
         println!("{slow:?} get {slowness:?}");
@@ -276,7 +279,7 @@ fn slow_machines_are_routed_around(
         let after = market.trade(2 * SECOND);
         after.assert_as_quick_as(&healthy);
         assert_eq!(after.count(Event::Elected), 0);
-    }
+    });
 }
 
 #[test]
@@ -328,14 +331,14 @@ fn a_followers_batches_that_cross_a_handover_are_sent_again_without_a_timeout() 
 }
 
 fn leadership_stays_put(ways: impl Iterator<Item = (Slowness, u64)>) {
-    for (slowness, seed) in ways {
+    play_each(ways, |(slowness, seed)| {
         let mut market = Market::open(scenario_of(seed));
         TOPOLOGY.sequencers().for_each(|node| market.world.slow_down(node, slowness, FOR_GOOD));
         // For a moment, one member's figures show the change and another's do not.
         assert!(market.trade(3 * SECOND).count(Event::HandedOver) <= 4);
         let later = market.trade(10 * SECOND);
         assert_eq!((later.uncommitted, later.count(Event::Elected)), (0, 0), "{slowness:?}");
-    }
+    });
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::{num::NonZero, thread, time::Duration};
 
-use lockstep_sim::{Incident, Kind, Scenario, Seen, Tally, World, sweep};
+use lockstep_sim::{Incident, Kind, Scenario, Seen, World, sweep};
+
+use crate::cases::play_each;
 
 /// A donor notices any damage but a row that has rotted along with its witness, and few seeds have
 /// such a row during a transfer. So `a_replica_rejects_the_state_of_a_donor…`, in `faults.rs`,
@@ -38,13 +40,9 @@ fn expected(scenario: &Scenario, incident: Incident) -> f64 {
     share * scenario.storm_us as f64 / scenario.incident_gap_us as f64
 }
 
-fn play_rare(is_rare: fn(&Scenario) -> bool) -> Vec<Tally> {
+fn rare_seeds(is_rare: fn(&Scenario) -> bool) -> impl Iterator<Item = u64> {
     let small = (400..).map(Scenario::draw).filter(|it| it.topology.lanes == 1 && !it.owes_service);
-    let play = |scenario: Scenario| {
-        println!("playing seed {}", scenario.seed);
-        World::play(scenario).0
-    };
-    small.filter(is_rare).take(20).map(play).collect()
+    small.filter(is_rare).take(20).map(|it| it.seed)
 }
 
 #[test]
@@ -55,8 +53,9 @@ fn hundreds_of_seeds_pass_and_reach_every_rare_path() {
         panic!("{failure}");
     }
     assert_eq!((sweep.passed, sweep.replayed), (400, 20));
-    for player in RARE_SCENARIOS.map(|is_rare| thread::spawn(move || play_rare(is_rare))) {
-        player.join().unwrap().iter().for_each(|tally| sweep.tally.merge(tally));
+    let rare = RARE_SCENARIOS.into_iter().flat_map(rare_seeds);
+    for tally in play_each(rare, |seed| World::play(Scenario::draw(seed)).0) {
+        sweep.tally.merge(&tally);
     }
 
     let counts = sweep.tally.sections().into_iter().flat_map(|(_, counts)| counts);
