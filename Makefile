@@ -45,38 +45,35 @@ checker:
 	cd tests/checker && CGO_ENABLED=0 go build -o ../../bin/checker .
 	cc -shared -fPIC -o bin/clock_shift.so tests/promises/clock/shift.c
 
-# Each part of `make test` is a target, and starts as soon as those that it waits for have ended. journal/quicker-suite.md says why in this order.
+# Each part of `make test` is a target, and starts once those that it waits for have ended. See journal/quicker-suite.md.
 BUILDS := test-tools all-targets previous-program rocksdb-reader drivers
-CHECKS := lint test-protocol test-clients test-rust test-checker test-console test-bugs
+# These only compute, on the cores that the others leave idle.
+COMPUTING := lint test-protocol
+# These start real clusters, and mostly wait. The longest is first.
+WAITING := test-bugs test-clients test-rust test-checker test-console
 test:
 	@rm -rf target/parts
 	@tools/part compilers tools/setup.sh libclang rustfmt clippy
-	-@$(MAKE) --no-print-directory --keep-going --jobs $(CHECKS:%=part/%)
-	@tools/part --sum compilers $(BUILDS) $(CHECKS)
+	-@$(MAKE) --no-print-directory --keep-going --jobs $(COMPUTING:%=part/%) waiting-parts
+	@tools/part --sum compilers $(BUILDS) $(COMPUTING) $(WAITING)
 
-# A part runs with the builds taken as done, so that none replaces a file that another part is using. A check that fails holds up no other.
+# A part takes the builds as done, so that it replaces no file that another is using. A check that fails holds up no other.
 PART = tools/part $* env MAKEFLAGS= $(MAKE) --no-print-directory $(addprefix --assume-old=,$(filter-out $*,$(BUILDS))) $*
-.PHONY: $(BUILDS:%=part/%) $(CHECKS:%=part/%) flushed
+.PHONY: $(addprefix part/,$(BUILDS) $(COMPUTING) $(WAITING)) waiting-parts
 $(BUILDS:%=part/%): part/%:
 	@$(PART)
-$(CHECKS:%=part/%): part/%:
+$(addprefix part/,$(COMPUTING) $(WAITING)): part/%:
 	@$(PART) || true
-
-# Or the nodes' first syncs wait for the compiler's gigabytes.
-flushed: $(BUILDS:%=part/%)
-	@sync --file-system target
 
 part/previous-program: part/all-targets
 part/drivers: part/test-tools
-# These only compute, on the cores that the others leave idle.
-part/test-protocol: part/all-targets
-part/lint: part/test-tools part/rocksdb-reader part/drivers
-# These start real clusters, and mostly wait. They form two queues, or one on a machine of under 8 cores.
-part/test-clients: flushed
-part/test-rust: part/test-clients
-part/test-checker: part/test-rust
-part/test-console: part/test-checker
-part/test-bugs: flushed $(shell [ $$(nproc) -ge 8 ] || echo part/test-console)
+part/test-protocol: part/previous-program
+part/lint: part/rocksdb-reader part/drivers
+
+# Two at once from 8 cores on, and no more: with all those clusters starting together, a slow disk stalls them all.
+waiting-parts: $(BUILDS:%=part/%)
+	@sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
+	@$(MAKE) --no-print-directory --jobs $$(( $$(nproc) < 8 ? 1 : 2 )) $(WAITING:%=part/%)
 
 BUG_TOOLS := cpp curl dotnet haproxy java nginx openssl prometheus python
 test-tools:
