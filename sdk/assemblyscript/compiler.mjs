@@ -16,3 +16,16 @@ export const asc = await import(new URL("dist/assemblyscript.js", pathToFileURL(
 export function withoutParentheses(node) {
   return node instanceof asc.ParenthesizedExpression ? withoutParentheses(node.expression) : node;
 }
+
+/**
+ * @param {import("assemblyscript").Node} node
+ * @returns {Generator<import("assemblyscript").Node>}
+ */
+export function* descendants(node) {
+  for (const child of Object.values(node).flat()) {
+    if (child instanceof asc.Node) {
+      yield child;
+      yield* descendants(child);
+    }
+  }
+}

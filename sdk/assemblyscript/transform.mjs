@@ -5,7 +5,8 @@
 // what to write instead.
 
 import { checkArithmetic } from "./arithmetic.mjs";
-import { asc, withoutParentheses } from "./compiler.mjs";
+import { asc, descendants, withoutParentheses } from "./compiler.mjs";
+import { evaluateTargetsOnce } from "./targets.mjs";
 
 /** @typedef {import("assemblyscript").Node} Node */
 
@@ -36,6 +37,7 @@ const ADVICE = [
 ];
 
 checkArithmetic();
+evaluateTargetsOnce();
 
 export default class {
   /** @param {import("assemblyscript").Parser} parser */
@@ -87,19 +89,6 @@ export default class {
     // A trap in an inlined function would be put down to its caller.
     this.binaryen.setPassArgument("no-inline", "*");
     module.runPasses(["no-inline"]);
-  }
-}
-
-/**
- * @param {Node} node
- * @returns {Generator<Node>}
- */
-function* descendants(node) {
-  for (const child of Object.values(node).flat()) {
-    if (child instanceof asc.Node) {
-      yield child;
-      yield* descendants(child);
-    }
   }
 }
 

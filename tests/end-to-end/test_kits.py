@@ -225,6 +225,39 @@ def test_assemblyscript_aborts_where_a_number_would_be_misread(project: Path) ->
     assert {it: outcome(project, f"f{at}", "coins") for at, it in enumerate(outcomes)} == outcomes
 
 
+def test_assemblyscript_evaluates_the_target_of_an_update_once(project: Path) -> None:
+    outcomes = {
+        "list[next()] -= 1": "9,20 10,20 1",
+        "list[next()]++": "11,20 10,20 1",
+        "list[1] = --list[next()]": "9,9 10,20 1",
+        "list[1] = list[calls++]++": "11,10 10,20 1",
+        "list[calls += 1] <<= 1": "10,40 10,20 1",
+        "list[next()] += list[next()] *= 2": "50,40 10,20 2",
+        "purse().coins += 1": "10,20 11,20 1",
+        "purses[next()].coins %= 3": "10,20 1,20 1",
+        "lists()[next()] -= 5": "10,15 10,20 2",
+        "while (calls < 2) list[next()] += 1": "11,21 10,20 2",
+        "bump(list); bump<u8>([1, 2])": "11,20 10,20 2",
+        "list[next()] += i64.MAX_VALUE": "overflow",
+    }
+    source = """
+    class Purse { constructor(public coins: i64) {} }
+    let calls = 0, list: i64[] = [10, 20], purses = [new Purse(10), new Purse(20)];
+    function next(): i32 { return calls++; }
+    function purse(): Purse { return purses[next()]; }
+    function lists(): i64[] { next(); return list; }
+    function bump<T extends number>(all: T[]): void { all[next()] += 1; }"""
+    for number, statement in enumerate(outcomes):
+        source += f"""
+        export function f{number}(args: Args): Bytes {{
+          {statement};
+          return text(`${{list}} ${{purses[0].coins}},${{purses[1].coins}} ${{calls}}`);
+        }}"""
+    built = build(project, source)
+    assert built.returncode == 0, built.stderr
+    assert {it: outcome(project, f"f{at}") for at, it in enumerate(outcomes)} == outcomes
+
+
 @pytest.mark.parametrize("target", ["release", "inlined"])
 def test_the_assemblyscript_kit_needs_no_new_instance(project: Path, target: str) -> None:
     """It calls all of the kit but what is documented to use the module's memory."""

@@ -29,7 +29,7 @@ const ASSEMBLYSCRIPT: Project = Project {
     template: &files!("templates/assemblyscript": "index.ts", "README.md", "package.json", "tsconfig.json"),
     kit: &files!("assemblyscript":
         "abi.ts", "arithmetic.mjs", "asconfig.json", "checked.ts", "compiler.mjs", "index.ts",
-        "package.json", "transform.mjs"),
+        "package.json", "targets.mjs", "transform.mjs"),
     ignored: "node_modules",
     build: "npm install && npm run build",
 };
