@@ -3,6 +3,8 @@
 A call must be refused instead, and keep its id, until an operator sets the time back. The backup
 that runs throughout must restore everything, and no wrong state for a time. It needs `cc`.
 CASE=behind sets the sequencers' clocks an hour back for a while instead, and restores to then.
+CASE=timers sets a timer for an hour from now before that boot, which must not fire.
+CASE=feed sets the clocks back, and reads the time that the feed gives for a write.
 """
 
 import datetime
@@ -17,7 +19,7 @@ import urllib.request
 
 from common import PORT, SRC, Cluster, conclude, scratch, until, word
 from local import run
-from steps_module import STEPS_MODULE
+from steps_module import STEPS_MODULE, arguments
 
 folder = scratch()
 source = f"{SRC}/tests/promises/clock/shift.c"
@@ -94,6 +96,27 @@ def behind():
     conclude(done.returncode == 0 and rows_of(done) != 1, f"a restore to {at} gives {done.stdout}")
 
 
+def timers():
+    steps = arguments([("timer", "mark", "{a}/rang", str(int(time.time() + 3600) * 1000))])
+    answer = cluster.send("POST", "/v1/call", {"procedure": "m.run", "args": steps})
+    assert word(answer) == "committed", answer
+    boot_sequencers(86400)
+    has_fired = until(lambda: run("get", "{a}/rang", check=False).returncode == 0, 10)
+    conclude(has_fired, "a timer has fired an hour early")
+
+
+def feed():
+    boot_sequencers(0)
+    set_clocks(-3600)
+    time.sleep(10)
+    written_at = time.time()
+    epoch = cluster.update([{"key": "{ann}/shield", "put": "1"}])["position"]["epoch"]
+    line = run("changes", "--json", "--from", f"{epoch}.0", "--to", "now").stdout
+    given_ms = json.loads(line)["time_ms"]
+    late_s = written_at - given_ms / 1000 if given_ms else 0
+    conclude(late_s > 6, f"the feed gives a time that is {late_s:.0f} s late, and does not say so")
+
+
 def ahead():
     boot_sequencers(86400)
     run("put", "{ann}/shield", 1)
@@ -126,4 +149,4 @@ cluster = Cluster()
 assert word(cluster.send("PUT", "/v1/modules/m", STEPS_MODULE)) == "committed"
 run("backup", "--to", f"{folder}/first")
 run("put", "{ann}/sword", 1)
-behind() if os.environ.get("CASE") == "behind" else ahead()
+{"behind": behind, "timers": timers, "feed": feed, None: ahead}[os.environ.get("CASE") or None]()
