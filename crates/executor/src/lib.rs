@@ -42,6 +42,7 @@ mod replica;
 mod running;
 mod schedule;
 pub mod settled;
+mod spot_checks;
 mod state;
 mod subscription;
 mod watches;

@@ -7,6 +7,8 @@
 //! No gate has admitted these reads. So each token has a line of its own, and the lines share a short part of each turn by
 //! their weights. A token rests after a read that was longer than that.
 //!
+//! A sample of the answers is [compared with the siblings'](crate::spot_checks).
+//!
 //! Invariant: every read is answered once, by its timeout. None is given an epoch below its floor, so a replica that is
 //! cut off, paused or restored needs to know nothing of that.
 
@@ -28,11 +30,12 @@ use lockstep_model::{
 use crate::{
     context::Context,
     schedule::{Miss, Scheduler, View},
+    spot_checks::SpotChecks,
     state::Load,
 };
 
 /// Larger rows would hold up the results that share the sequencers' links, so they go through the log and its gates.
-const MAX_RELAYED: Allowance = Allowance::at_level(4);
+pub const MAX_RELAYED: Allowance = Allowance::at_level(4);
 /// About what a read takes, what each row, write or task that it looks at adds, and how many bytes it copies in one.
 const READ_NANOS: usize = 300;
 const STEP_NANOS: usize = 40;
@@ -54,6 +57,7 @@ pub struct Reads {
     /// Runs of [`Replied`], by the sequencer and its boot.
     replies: BTreeMap<(NodeId, u64), Vec<u8>>,
     view: View,
+    pub spot_checks: SpotChecks,
 }
 
 /// A running replica whose rows are sound, however old.
@@ -90,13 +94,26 @@ struct Read {
 #[derive(Clone, Copy)]
 enum Reader {
     Caller(ReadId, Bound),
-    Sequencer { asker: (NodeId, u64), ticket: u64, first: Epoch, last: Epoch, placed_by: u32 },
+    /// Or a sibling that checks its own rows.
+    Sequencer {
+        asker: (NodeId, u64),
+        ticket: u64,
+        first: Epoch,
+        last: Epoch,
+        placed_by: u32,
+    },
 }
 
 enum Unserved {
     Declined(Decline),
     /// With what to say if it waits in vain.
     Waits(Decline),
+}
+
+impl Reader {
+    fn is_spot_check(&self) -> bool {
+        matches!(self, Reader::Sequencer { asker: (NodeId::Replica(..), _), .. })
+    }
 }
 
 impl Read {
@@ -145,7 +162,9 @@ impl Reads {
         let arrived = self.moment(now);
         let deadline = now + timeout.min(tuning.patience);
         let read = Read { from, txn, arrived, deadline, retry_at: now, loads: 0 };
-        self.wanted_until = Some(now + tuning.linger);
+        // Keeping the past costs every write, and a spot check needs none once it is answered.
+        let linger = if from.is_spot_check() { Duration::ZERO } else { tuning.linger };
+        self.wanted_until = self.wanted_until.max(Some(now + linger));
         let all_bytes: usize = self.lines.values().map(|line| line.bytes).sum();
         let line = self.lines.entry(tenant).or_default();
         if line.bytes > quota(tuning.max_waiting_bytes, all_bytes - line.bytes) {
@@ -178,6 +197,9 @@ impl Reads {
         }
         lines.retain(|_, line| line.bytes > 0 || now < line.rests_until);
         self.lines = lines;
+        if let Some(source) = source.as_mut().filter(|_| self.wanted_until.is_some()) {
+            self.spot_checks.poll(source.scheduler, context);
+        }
 
         let from = context.me;
         let dispatcher = source.as_ref().map(|it| it.dispatcher);
@@ -302,23 +324,28 @@ impl Reads {
             _ => return Err(Unserved::Declined(Decline::Elsewhere)),
         };
         let epoch = scheduler.read(&accesses, epochs, limit, &mut self.view);
-        let admitted = scheduler.admitted().epoch;
-        epoch
-            .inspect(|&it| context.counters.add(Event::ReadInPast, usize::from(it < admitted)))
-            .map_err(|miss| match miss {
-                Miss::Behind => behind,
-                Miss::Pending => Unserved::Waits(Decline::Pending),
-                Miss::Forgotten => Unserved::Declined(Decline::Pending),
-                Miss::TooLarge => Unserved::Declined(Decline::TooLarge),
-                Miss::Cold(load) => {
-                    load_rows(scheduler, load, &accesses, &mut read.loads, (tenant, limit));
-                    Unserved::Waits(Decline::Behind)
-                }
-            })
+        if let Ok(epoch) = epoch
+            && !read.from.is_spot_check()
+        {
+            let is_past = epoch < scheduler.admitted().epoch;
+            context.counters.add(Event::ReadInPast, usize::from(is_past));
+            self.spot_checks.offer(tenant, &accesses, &self.view, context);
+        }
+        epoch.map_err(|miss| match miss {
+            Miss::Behind => behind,
+            Miss::Pending => Unserved::Waits(Decline::Pending),
+            Miss::Forgotten => Unserved::Declined(Decline::Pending),
+            Miss::TooLarge => Unserved::Declined(Decline::TooLarge),
+            Miss::Cold(load) => {
+                load_rows(scheduler, load, &accesses, &mut read.loads, (tenant, limit));
+                Unserved::Waits(Decline::Behind)
+            }
+        })
     }
 
     fn answer(&mut self, read: &Read, found: Result<Epoch, Decline>, context: &mut Context) {
-        context.counters.count(if found.is_ok() { Event::ReadServed } else { Event::ReadDeclined });
+        let event = if found.is_ok() { Event::ReadServed } else { Event::ReadDeclined };
+        context.counters.add(event, usize::from(!read.from.is_spot_check()));
         let rows = &self.view.rows;
         match read.from {
             Reader::Caller(id, bound) => {

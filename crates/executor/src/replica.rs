@@ -201,6 +201,11 @@ impl Replica {
             {
                 self.reads.hear_reads((from, *boot), reads.clone(), context)
             }
+            (_, Message::Relay { from, ref body, .. })
+                if let Relayed::Rows { replies, .. } = &**body =>
+            {
+                self.reads.spot_checks.hear(from, replies)
+            }
             (_, Message::Down(Down::Floor(ticket, floor))) => {
                 self.reads.hear_floor(ticket, floor);
                 self.watches.hear_floor(ticket, floor);
@@ -330,6 +335,9 @@ impl Replica {
         }
         self.context.now = now;
         self.context.wake = now + self.context.tuning.executor.checkpoint_report_interval;
+        if std::mem::take(&mut self.reads.spot_checks.is_suspect) {
+            self.recheck();
+        }
         self.search_for_donor()?;
         let context = &mut self.context;
         match &mut self.phase {

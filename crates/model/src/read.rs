@@ -225,6 +225,13 @@ impl Floors {
         age_ms.min(bound.max_age_ms.into()) as u32
     }
 
+    /// The newest floor that was asked for at least this long ago.
+    pub fn older_than(&self, now: Moment, age: Duration) -> Option<Epoch> {
+        let is_old =
+            |floor: &&(Moment, Epoch)| u128::from(now.ms_since(floor.0)) >= age.as_millis();
+        self.known.iter().rfind(is_old).map(|it| it.1)
+    }
+
     /// When to [ask](Floors::ask) next.
     pub fn due(&self, now: Time, tuning: &ReadTuning) -> Option<Time> {
         let interval = match self.pace {

@@ -25,7 +25,7 @@ pub enum Request {
 pub enum Reply {
     /// Empty if it only shows that the replica is in touch.
     Updates(Vec<u8>),
-    /// The replica may be missing changes. Nothing follows.
+    /// The replica may be missing changes, or a sibling can give them sooner. Nothing follows.
     Closed,
 }
 
@@ -63,6 +63,8 @@ pub enum Update<'a> {
     Copy(Epoch, &'a [u8]),
     /// By [`push_change`].
     Changes(Epoch, &'a [u8]),
+    /// The caller's rows may be old. A copy follows.
+    Stale,
     Ended(&'a End),
 }
 
@@ -73,6 +75,7 @@ impl Update<'_> {
         let (numbers, rest): (&[(u8, u64)], &[u8]) = match self {
             Update::Copy(epoch, rows) => (&[(2, epoch.0), (3, 1)], rows),
             Update::Changes(epoch, changes) => (&[(2, epoch.0)], changes),
+            Update::Stale => (&[(4, 1)], &[]),
             Update::Ended(end) => {
                 let mut fields = Vec::new();
                 push_bytes(&mut fields, 1, end.code().as_bytes());

@@ -57,6 +57,8 @@ pub struct Watched {
     pub rows: BTreeMap<Blob, Blob>,
     /// Each update's epoch, and whether it was a fresh copy.
     pub updates: Vec<(Epoch, bool)>,
+    /// Since when its caller knows that the rows may be old.
+    pub stale_since: Option<Micros>,
     pub ended: Option<String>,
 }
 
@@ -116,8 +118,9 @@ impl World {
 
     pub fn add_watch(&mut self, stream: StreamId, prefix: impl Into<Blob>) -> u64 {
         let (prefix, head, call) = (prefix.into(), self.head(), self.call_mut(stream));
-        let (id, (rows, updates, ended)) = (call.last_id + 1, Default::default());
-        call.watches.insert(id, Watched { prefix: prefix.clone(), head, rows, updates, ended });
+        let (id, (rows, updates, stale_since, ended)) = (call.last_id + 1, Default::default());
+        let watched = Watched { prefix: prefix.clone(), head, rows, updates, stale_since, ended };
+        call.watches.insert(id, watched);
         call.last_id = id;
         self.ask_watched(stream, Request::Add(id, prefix));
         id
@@ -223,6 +226,12 @@ impl World {
         if let Some(reason) = &update.ended {
             return watch.ended = Some(reason.code.clone());
         }
+        let is_live = !watch.updates.is_empty() && watch.stale_since.is_none();
+        assert_eq!(update.fresh, !is_live, "the watch of {prefix} goes on with {update:?}");
+        watch.stale_since = update.stale.then_some(self.now);
+        if update.stale {
+            return;
+        }
         assert!(epoch <= head, "a watch names epoch {epoch}, which is unknown");
         match watch.updates.last() {
             None => assert!(update.fresh && epoch >= watch.head, "{prefix} begins with {update:?}"),
@@ -266,7 +275,7 @@ impl World {
                 let has_caught_up = |&(epoch, _): &(Epoch, bool)| {
                     epoch >= head || it.rows == world.rows_at(&it.prefix, head)
                 };
-                it.updates.last().is_some_and(has_caught_up)
+                it.stale_since.is_none() && it.updates.last().is_some_and(has_caught_up)
             })
         });
     }

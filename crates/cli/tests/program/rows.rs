@@ -125,6 +125,14 @@ fn differing_results_make_the_replicas_check_their_rows() {
 }
 
 #[test]
+fn a_plain_read_that_differs_makes_the_replica_check_its_rows() {
+    let (mut victim, _up, site) = cluster_with(vanish_with_witness);
+    await_words(&mut victim, &["results differed", "do not match its hash"], || _ = owner(&site));
+    site.expect(0, "verify --timeout 120");
+    assert_eq!(owner(&site).as_deref(), Some("ann"));
+}
+
+#[test]
 fn a_replica_does_not_answer_as_if_a_vanished_row_had_never_been() {
     let (mut victim, _up, site) = cluster_with(vanish);
     let siblings = ["rep-0-1", "rep-0-2"];

@@ -41,6 +41,13 @@ impl Siblings {
         self.count_serving(now, tuning) > 0
     }
 
+    /// Whether a sibling that serves has finished all the tasks of an epoch.
+    pub fn has_one_past(&self, epoch: Epoch, now: Time, tuning: &ExecutorTuning) -> bool {
+        self.progress
+            .iter()
+            .any(|(it, (done, _))| done.covers(epoch) && self.serves(it, now, tuning))
+    }
+
     pub fn count_serving(&self, now: Time, tuning: &ExecutorTuning) -> usize {
         self.serving.keys().filter(|it| self.serves(it, now, tuning)).count()
     }

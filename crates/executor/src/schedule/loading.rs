@@ -56,6 +56,11 @@ impl Scheduler {
         self.loads.has_awaited_disk_for(span, now)
     }
 
+    /// When the oldest read of the disk that has not ended began.
+    pub fn loading_since(&self) -> Option<Time> {
+        self.loads.running_since()
+    }
+
     /// The payers that have long wanted more of the disk than their share, ascending.
     pub fn over_disk_share(&self, now: Time) -> Vec<Payer> {
         let waiting = self.loads.waiting().chain(self.gathering.waiting());

@@ -36,8 +36,8 @@ pub struct Loads {
     /// Of all queues together.
     reserved_bytes: usize,
     started_jobs: u64,
-    /// When each running job began, by its number. A scan may take long on a sound disk, and is left out.
-    running_since: BTreeMap<u64, Time>,
+    /// When each running job began, by its number, and its queue's urgency.
+    running_since: BTreeMap<u64, (Time, Urgency)>,
     /// Tasks whose module's code is being loaded.
     pub awaiting_code: Vec<TaskId>,
 }
@@ -136,7 +136,7 @@ impl Loads {
                 let count = groups.iter().map(|group| group.loads.len()).sum();
                 let started = cache.start_loads(count);
                 let job = self.started_jobs;
-                self.running_since.extend((id.urgency == Urgency::Load).then_some((job, now)));
+                self.running_since.insert(job, (now, id.urgency));
                 jobs.push((
                     groups,
                     LoadTicket { urgency, queue: id, job, reserved_bytes, started },
@@ -201,8 +201,14 @@ impl Loads {
     pub fn has_awaited_disk_for(&self, span: Duration, now: Time) -> bool {
         let queues = self.queues.iter().filter(|(id, _)| id.urgency == Urgency::Load);
         let queueing = queues.filter_map(|(_, queue)| queue.waiting_since);
-        let running = self.running_since.values().next().copied();
-        queueing.chain(running).any(|since| now - since > span)
+        // A scan may take long on a sound disk.
+        let running = self.running_since.values().find(|it| it.1 == Urgency::Load);
+        queueing.chain(running.map(|it| it.0)).any(|since| now - since > span)
+    }
+
+    /// When the oldest job that still runs began.
+    pub fn running_since(&self) -> Option<Time> {
+        self.running_since.values().next().map(|it| it.0)
     }
 
     /// Drops the renewal unless the load is under way, which it is while there is room to prefetch.

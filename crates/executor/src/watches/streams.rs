@@ -187,9 +187,14 @@ impl Streams {
     pub fn close_older_than(&mut self, age: Duration, context: &mut Context) {
         let old = self.open.iter().filter(|(_, it)| context.now - it.opened >= age);
         for stream in Vec::from_iter(old.map(|(&id, _)| id)) {
-            self.close(stream);
-            context.effects.watches.push((stream, Reply::Closed));
+            self.send_away(stream, context);
         }
+    }
+
+    /// Closes a stream, so that its caller turns to a sibling.
+    pub fn send_away(&mut self, stream: StreamId, context: &mut Context) {
+        self.close(stream);
+        context.effects.watches.push((stream, Reply::Closed));
     }
 
     /// Closes all, and those that have `asked` for anything.
@@ -219,7 +224,7 @@ impl Streams {
         context.wake_by(context.now);
     }
 
-    /// Gives a tap's news to its live watches. Those that cannot have it want a copy instead.
+    /// Gives a tap's news to its live watches. Those that cannot have it are told so, and want a copy instead.
     pub fn pass_on(&mut self, tap: TapId, tapped: Tapped, now: Moment, context: &mut Context) {
         let tuning = &context.tuning.reads;
         let mut from = Some(StreamId(0));
@@ -246,6 +251,7 @@ impl Streams {
                 context.counters.add(Event::WatchUpdated, ids.len());
             } else {
                 context.counters.add(Event::WatchFellBehind, ids.len());
+                self.write(stream, &ids, Update::Stale);
                 ids.into_iter().for_each(|id| self.want_copy((tap, stream, id), now));
             }
         }

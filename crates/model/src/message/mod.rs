@@ -475,7 +475,7 @@ pub enum Up {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Relayed {
     ReconQuery(ReconQuery),
-    /// A sequencer has seen the receiver differ from a sibling in a result or a row set.
+    /// The receiver has differed from a sibling in a result, a row set or a read.
     Suspect,
     /// From a gateway: what it has refused at the partition's gate since its last such message.
     Refused {
@@ -503,7 +503,7 @@ pub enum Relayed {
         home: PartitionId,
         loans: Vec<preview::ProxyLoan>,
     },
-    /// From a sequencer in one of its lives: a run of [`Asked`](crate::read::Asked).
+    /// From a sequencer in one of its lives, or from a sibling that checks its rows: a run of [`Asked`](crate::read::Asked).
     Reads {
         boot: u64,
         #[serde(with = "codec::shared")]

@@ -26,6 +26,10 @@ pub struct ReadTuning {
     pub max_waiting_bytes: usize,
     /// With this much of a stream's updates unread, its changes give way to fresh copies. Those wait at a quarter of it.
     pub max_unread_watch_bytes: usize,
+    /// A watch that may lack an older change is stale. It spans several floors, and a transaction's trips between partitions.
+    pub max_watch_lag: Duration,
+    /// A replica compares at most one of its reads with its siblings' in this time.
+    pub spot_check_interval: Duration,
 }
 
 impl ReadTuning {
@@ -41,6 +45,9 @@ impl ReadTuning {
             turn_nanos: base.limit(100_000, 1000),
             max_waiting_bytes: base.limit(16 << 20, 16 << 10),
             max_unread_watch_bytes: base.limit(2 << 20, 2 << 10),
+            max_watch_lag: (10 * base.report_interval)
+                .max(8 * base.epoch_interval.max(base.round_trip)),
+            spot_check_interval: base.report_interval,
         }
     }
 }

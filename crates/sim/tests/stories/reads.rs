@@ -105,6 +105,11 @@ impl Market {
         self.timed(at, 1, bound).0.map(|found| values(&found).remove(0))
     }
 
+    pub fn read_key(&mut self, at: NodeId, key: &str) {
+        let id = self.world.read_at(at, vec![Access::read(key)], within(1000));
+        self.answer(id).unwrap();
+    }
+
     pub fn count(&self, event: Event) -> u64 {
         self.world.tally().counters.get(event)
     }

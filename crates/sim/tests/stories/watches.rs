@@ -6,7 +6,7 @@ use lockstep_model::{
     watch::StreamId,
 };
 use lockstep_sequencer::Wait;
-use lockstep_sim::{MS, SECOND};
+use lockstep_sim::{MS, SECOND, Slowness};
 
 use crate::reads::{Market, REPLICA, SHOP, VIA, WALLETS, replicas_of};
 
@@ -33,6 +33,21 @@ impl Market {
 
     fn end_of(&self, (call, id): Watch) -> Option<&str> {
         self.world.watch_call(call).watches[&id].ended.as_deref()
+    }
+
+    fn is_stale(&self, (call, id): Watch) -> bool {
+        self.world.watch_call(call).watches[&id].stale_since.is_some()
+    }
+
+    fn is_closed(&self, (call, _): Watch) -> bool {
+        self.world.watch_call(call).is_closed
+    }
+
+    /// Leaves a replica's rows on its disk alone.
+    fn chill(&mut self, replica: NodeId) {
+        self.world.run_for(12 * SECOND);
+        self.world.crash(replica, MS);
+        self.world.run_for(2 * SECOND);
     }
 
     fn write(&mut self, mutation: Mutation) -> Epoch {
@@ -70,17 +85,66 @@ fn a_stuck_sale_holds_up_only_the_watches_of_its_rows() {
     let mut market = Market::open();
     let offers = market.offers.clone();
     let [all, first] = ["", "0"].map(|end| market.watch(REPLICA, &format!("{offers}{end}")));
-    replicas_of(WALLETS).into_iter().for_each(|it| market.world.pause(it, 5 * SECOND));
+    replicas_of(WALLETS).into_iter().for_each(|it| market.world.pause(it, 700 * MS));
     let stuck = market.begin_sale(3, "sold");
     market.world.run_for(100 * MS);
     let later = market.write(Mutation::Put(format!("{offers}0").into(), "dear".into()));
-    market.world.run_for(3 * SECOND);
+    market.world.run_for(400 * MS);
     assert_eq!(market.updates(first)[1..], [(later, false)]);
     assert_eq!(market.updates(all).len(), 1);
 
     let sold = market.epoch_of(stuck);
     market.world.demand_watches();
     assert_eq!(market.updates(all)[1..], [(sold, false), (later, false)]);
+}
+
+/// No replica could do better, so the call stays. Nothing is written under the third prefix while the sale waits.
+#[test]
+fn a_watch_that_waits_long_for_a_stopped_partition_is_stale_and_the_others_of_its_call_go_on() {
+    let mut market = Market::open();
+    let offers = market.offers.clone();
+    let all @ (call, _) = market.watch(REPLICA, &offers);
+    let [first, sold] =
+        ["0", "3"].map(|end| (call, market.world.add_watch(call, format!("{offers}{end}"))));
+    market.world.demand_watches();
+    replicas_of(WALLETS).into_iter().for_each(|it| market.world.pause(it, 5 * SECOND));
+    let stuck = market.begin_sale(3, "sold");
+    market.world.run_for(2 * SECOND);
+    assert_eq!([all, first, sold].map(|it| market.is_stale(it)), [true, false, true]);
+    let later = market.write(Mutation::Put(format!("{offers}0").into(), "dear".into()));
+    market.world.run_for(2 * SECOND);
+    assert_eq!(market.updates(first)[1..], [(later, false)]);
+    assert_eq!(market.updates(all).len(), 1);
+
+    market.epoch_of(stuck);
+    market.world.demand_watches();
+    assert!(!market.is_closed(all));
+    assert!(market.updates(all).iter().map(|it| it.1).eq([true, true]));
+    assert_eq!(market.updates(first).len(), 2);
+}
+
+#[test]
+fn a_replica_whose_disk_hangs_sends_away_the_watches_that_it_holds_up() {
+    let mut market = Market::open();
+    let [ann, bob, cy] = ["ann", "bob", "cy"].map(|name| market.world.tag_on(SHOP, name));
+    for key in [&ann, &bob, &cy] {
+        market.write(Mutation::Put(key.clone().into(), "100".into()));
+    }
+    market.chill(REPLICA);
+    let offers = market.offers.clone();
+    let [paid, untouched] = [&ann, &offers].map(|it| market.watch(REPLICA, it));
+    market.world.slow_down(REPLICA, Slowness::Disk(60 * SECOND), 10 * SECOND);
+    let call = market.world.open_watch_call(GAME, REPLICA);
+    let cold = (call, market.world.add_watch(call, cy));
+
+    let mutations = [ann, bob].map(|key| Mutation::Put(key.into(), "7".into())).into();
+    let op = Op::Update { checks: Vec::new(), mutations };
+    let payment = market.world.seal(Draft { id: None, accesses: Vec::new(), op });
+    let payment = market.world.submit(VIA, &payment, Wait::Outcome, SECOND);
+    market.epoch_of(payment);
+    market.world.run_for(2 * SECOND);
+    assert!(market.is_stale(paid) && !market.is_stale(untouched));
+    assert_eq!([paid, cold, untouched].map(|it| market.is_closed(it)), [true, true, false]);
 }
 
 #[test]
@@ -204,4 +268,48 @@ fn a_watch_that_shows_a_rotten_row_ends_with_the_repair_and_the_next_is_right() 
     assert!(market.world.watch_call(misled.0).is_closed);
     let next = market.watch(rotten, &key);
     assert!(shows_right_value(&market, next));
+}
+
+/// Only a comparison can find this row: it has its checksum, and nothing writes or lends it.
+#[test]
+fn a_replica_whose_watch_or_read_shows_a_rotten_row_is_outvoted_and_repaired() {
+    for (zone, is_watched) in Zone::ALL.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut market = Market::open();
+        let (rotten, key) = (NodeId::Replica(WALLETS, zone), format!("{}0", market.wallets));
+        market.world.run_for(12 * SECOND);
+        market.world.rot_row(rotten, key.as_bytes());
+        market.chill(rotten);
+        assert_eq!(market.count(Event::TransferStarted), 0);
+
+        // A sound replica's read finds it too.
+        let reader = if is_watched { rotten } else { NodeId::Replica(WALLETS, zone.plus(1)) };
+        match is_watched {
+            true => _ = market.watch(reader, &key),
+            false => market.read_key(reader, &key),
+        }
+        market.world.run_for(5 * SECOND);
+        let transfers = replicas_of(WALLETS).map(|it| {
+            market.world.replica_status(it).unwrap().counters.get(Event::TransferFinished)
+        });
+        assert_eq!(transfers, replicas_of(WALLETS).map(|it| u64::from(it == rotten)));
+        let (call, id) = market.watch(rotten, &key);
+        assert_eq!(*market.world.watch_call(call).watches[&id].rows[key.as_bytes()], *b"open");
+    }
+}
+
+#[test]
+fn sound_replicas_agree_on_the_copies_of_a_busy_prefix_small_and_large() {
+    let mut market = Market::open();
+    let offers = market.offers.clone();
+    for round in 0..300 {
+        market.begin_sale(round, &round.to_string());
+        if round % 10 == 0 {
+            market.watch(replicas_of(SHOP)[round as usize % 3], &offers);
+        }
+        market.world.run_for(10 * MS);
+    }
+    market.world.run_for(SECOND);
+    // A sibling that trails declines in the midst of an epoch, and the other's word is enough.
+    assert!(market.count(Event::ReadsAgreed) >= 30);
+    assert_eq!(market.count(Event::ReadsDiffered), 0);
 }

@@ -80,7 +80,8 @@ impl Write {
 pub enum Tapped<'a> {
     /// What an epoch has left in the rows that it wrote, by [`push_change`], and how many writes that stands for.
     Changes(Epoch, &'a [u8], usize),
-    Lost,
+    /// The tap is lost, or has been held for too long.
+    Gap,
 }
 
 impl Taps {
@@ -285,7 +286,7 @@ impl Scheduler {
             if std::mem::take(&mut tap.is_lost) {
                 tap.begun_after = self.frontier.admitted.epoch;
                 tap.horizon = tap.begun_after;
-                take(id, Tapped::Lost);
+                take(id, Tapped::Gap);
             } else if let Some(through) = self.finished_under(id) {
                 self.past.taps.give(id, through, &mut take);
             }
@@ -304,8 +305,30 @@ impl Scheduler {
         if taps.changed.is_empty() { taps.held.first().map(|it| it.0) } else { Some(now) }
     }
 
+    /// Tells of the taps whose writes up to `floor` are not all known, among `max` from the number `from`. Returns where to go on.
+    ///
+    /// A tap may hold no write, and yet wait: for a task that has not run.
+    pub fn find_late_taps(
+        &mut self,
+        floor: Epoch,
+        (from, max): (usize, usize),
+        mut take: impl FnMut(TapId, Tapped),
+    ) -> Option<usize> {
+        if self.hash_history.complete() >= floor && !self.hash_history.is_ahead() {
+            return None;
+        }
+        let end = self.past.taps.all.capacity();
+        for number in from..end.min(from + max) {
+            let id = TapId(number as u32);
+            if self.past.taps.all.contains(number) && self.finished_under(id) < Some(floor) {
+                take(id, Tapped::Gap);
+            }
+        }
+        Some(from + max).filter(|&next| next < end)
+    }
+
     /// The newest epoch up to which no task may still write under a tap's prefix.
-    fn finished_under(&mut self, id: TapId) -> Option<Epoch> {
+    pub fn finished_under(&mut self, id: TapId) -> Option<Epoch> {
         let Tap { ref prefix, slot, .. } = self.past.taps.all[id.0 as usize];
         if self.hash_history.is_ahead() || self.move_tasks.locks_any(|| [slot].into_iter()) {
             return None;
