@@ -55,7 +55,7 @@ impl Client {
                 ),
                 _ => failure(status),
             })?;
-        self.nodes.mark.hear(changed.history.clone(), &checked);
+        self.nodes.mark.hear(changed.history.clone(), &checked).map_err(failure)?;
         Ok(self.note_change(changed))
     }
 

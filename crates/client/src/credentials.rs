@@ -30,8 +30,8 @@ pub(crate) type Signed = InterceptedService<NodeChannel, Bearer>;
 pub struct Credentials {
     ca: Option<Arc<Ca>>,
     bearer: Bearer,
-    /// The [one address](crate::one_address) at which every node is called.
-    via: Option<Arc<str>>,
+    /// The [one address](crate::one_address) at which every node is called. Clones follow a new choice.
+    via: Arc<Mutex<Option<String>>>,
 }
 
 #[derive(Clone, Default)]
@@ -62,7 +62,7 @@ impl Credentials {
             .map_err(|_| Error::Credentials("the token is not one line of text".into()))?;
         header.set_sensitive(true);
         let bearer = Bearer((!token.is_empty()).then_some(header));
-        Ok(Credentials { ca: Some(Ca { path, pem }.into()), bearer, via: None })
+        Ok(Credentials { ca: Some(Ca { path, pem }.into()), bearer, via: Arc::default() })
     }
 
     /// From `LOCKSTEP_CA` and `LOCKSTEP_TOKEN`. Without the first, for an open cluster.
@@ -117,17 +117,24 @@ impl Credentials {
         self.bearer.0.as_ref().map(AsciiMetadataValue::as_bytes)
     }
 
-    pub(crate) fn through(&self, endpoint: &str) -> Credentials {
-        Credentials { via: Some(endpoint.into()), ..self.clone() }
+    /// With a way of their own: through that endpoint, or else to each node's own address.
+    pub(crate) fn through(&self, endpoint: Option<&str>) -> Credentials {
+        Credentials { via: Arc::new(endpoint.map(String::from).into()), ..self.clone() }
+    }
+
+    /// Changes the way of all clones. Returns whether it was another.
+    pub(crate) fn take_way_of(&self, other: &Credentials) -> bool {
+        let via = other.via.lock().unwrap().clone();
+        std::mem::replace(&mut *self.via.lock().unwrap(), via.clone()) != via
     }
 
     pub(crate) fn is_forwarded(&self) -> bool {
-        self.via.is_some()
+        self.via.lock().unwrap().is_some()
     }
 
     /// What to dial for a call to this node.
-    pub(crate) fn address_of<'a>(&'a self, node: &'a lockstep_api::Node) -> &'a str {
-        self.via.as_deref().unwrap_or(&node.address)
+    pub(crate) fn address_of(&self, node: &lockstep_api::Node) -> String {
+        self.via.lock().unwrap().as_ref().unwrap_or(&node.address).clone()
     }
 }
 

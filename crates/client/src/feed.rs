@@ -86,10 +86,12 @@ impl Feed {
             if is_in_doubt {
                 read = self.client.nodes.check_sequencer(&node.name, channel).await.and(read);
             }
-            let status = match read {
+            let hear = |page: FeedPage| {
+                self.client.nodes.mark.hear(page.history.clone(), &checked).map(|()| page)
+            };
+            let status = match read.and_then(hear) {
                 Ok(page) => {
                     self.turn -= 1;
-                    self.client.nodes.mark.hear(page.history.clone(), &checked);
                     self.client
                         .nodes
                         .mark

@@ -42,6 +42,10 @@ impl Mark {
         self.text.lock().unwrap().clone()
     }
 
+    pub fn is_on_branch_of(&self, other: &str) -> bool {
+        branch_of(&self.text.lock().unwrap()) == branch_of(other)
+    }
+
     /// Puts the mark on a call, and gives it.
     pub fn present<Message>(&self, call: &mut tonic::Request<Message>) -> String {
         let mark = self.get();
@@ -51,9 +55,10 @@ impl Mark {
         mark
     }
 
-    /// Takes in the mark of a sequencer that has `checked` one of this client's. Returns false, and takes
-    /// nothing, if that sequencer's history may lack what the client has seen since.
-    pub fn hear(&self, heard: String, checked: &str) -> bool {
+    /// Takes in the mark of a sequencer that has `checked` one of this client's. Fails, and takes nothing, if that
+    /// sequencer's history may lack what the client has seen since. Its answer must then be dropped too, since the client
+    /// would not notice its loss.
+    pub fn hear(&self, heard: String, checked: &str) -> tonic::Result<()> {
         let mut kept = self.text.lock().unwrap();
         let continues =
             heard.is_empty() || *kept == checked || branch_of(&kept) == branch_of(&heard);
@@ -61,6 +66,8 @@ impl Mark {
             *kept = heard;
         }
         continues
+            .then_some(())
+            .ok_or_else(|| tonic::Status::unavailable("it is on another branch of the history"))
     }
 }
 
@@ -69,8 +76,8 @@ fn a_late_call_does_not_replace_a_mark_that_its_sequencer_has_not_checked() {
     let [first, lost, other] =
         [(1, 'a'), (2, 'a'), (3, 'b')].map(|(epoch, branch)| format!("{epoch:016x}{branch}"));
     let mark = Mark::new(first.clone());
-    assert!(mark.hear(lost.clone(), &first) && !mark.hear(other.clone(), &first));
+    assert!(mark.hear(lost.clone(), &first).is_ok() && mark.hear(other.clone(), &first).is_err());
     assert_eq!(mark.get(), lost);
-    assert!(mark.hear(other.clone(), &lost));
+    assert!(mark.hear(other.clone(), &lost).is_ok());
     assert_eq!(mark.get(), other);
 }

@@ -60,6 +60,11 @@ impl NodeChannel {
         NodeChannel { channel, wanted: None, is_forwarded: false }
     }
 
+    /// The same connection, for a call that names the cluster by this identity.
+    pub(crate) fn naming(&self, identity: &str, name: &str) -> NodeChannel {
+        NodeChannel::to(identity, name, self.channel.clone())
+    }
+
     /// Whether another node that gets a call is to pass it on.
     pub(crate) fn forwarded_if(self, is_forwarded: bool) -> NodeChannel {
         NodeChannel { is_forwarded, ..self }
@@ -110,7 +115,11 @@ impl Service<Request<Body>> for NodeChannel {
 impl Wanted {
     fn check(&self, node: &Addressee) -> Result<(), Status> {
         if !self.addressee.shares_cluster_with(node) {
-            Err(Status::unavailable(STRANGER))
+            let mut status = Status::unavailable(STRANGER);
+            if let Ok(name) = node.name.parse() {
+                status.metadata_mut().insert(NODE_HEADER, name);
+            }
+            Err(status)
         } else if !self.addressee.includes(node) {
             Err(Status::unavailable(format!("{} answers at its address", node.name)))
         } else {
@@ -155,6 +164,11 @@ impl Wanted {
         *self.confirmed_at.lock().unwrap() = Some(Instant::now());
         Ok(())
     }
+}
+
+/// What the node of another cluster has called itself.
+pub(crate) fn strangers_name(status: &Status) -> &str {
+    status.metadata().get(NODE_HEADER).and_then(|it| it.to_str().ok()).unwrap_or_default()
 }
 
 pub(crate) fn is_from_another_cluster(status: &Status) -> bool {

@@ -17,9 +17,8 @@ use tokio::{runtime::Handle, sync::Semaphore, time::sleep};
 use tonic::transport::Endpoint;
 
 use crate::{
-    Client, Credentials, Error, NodeChannel, credentials::Signed, mark::Mark,
-    one_address::choose_way, pace::Pace, succession::Succession, tokens::refusal,
-    witnesses::Witnesses,
+    Client, Credentials, Error, NodeChannel, credentials::Signed, mark::Mark, one_address::Probes,
+    pace::Pace, succession::Succession, tokens::refusal, witnesses::Witnesses,
 };
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -78,7 +77,7 @@ struct Place {
 impl Place {
     fn new(identity: &str, node: &api::Node, credentials: &Credentials) -> Result<Place, Error> {
         // One address that cannot be read must not cost the whole cluster.
-        let endpoint = endpoint(credentials.address_of(node), credentials)
+        let endpoint = endpoint(&credentials.address_of(node), credentials)
             .or_else(|_| endpoint(NOWHERE, credentials))?;
         let channel = NodeChannel::to(identity, &node.name, endpoint.connect_lazy());
         Ok(Place { node: node.clone(), channel, endpoint })
@@ -99,7 +98,13 @@ impl Nodes {
         let ((cluster, first), _) =
             select_ok(addresses.split(',').map(|one| Box::pin(ask(one)))).await?;
         let first_endpoint = first.trim().to_owned();
-        let credentials = choose_way(credentials.clone(), &first_endpoint, &cluster).await;
+        let probes =
+            Probes { identity: cluster.addressed_as(), nodes: cluster.nodes.clone(), turn: 0 };
+        let way = match probes.lists(&first_endpoint) {
+            true => None,
+            false => probes.choose_way(&credentials, &first_endpoint).await,
+        };
+        let credentials = way.unwrap_or_else(|| credentials.through(None));
 
         let Some(placement) = placement_of(&cluster) else {
             return Err(Error::Unreachable(format!("{addresses} describes an impossible cluster")));
@@ -178,6 +183,13 @@ impl Nodes {
             .iter()
             .find(|it| it.node.name == name)
             .map(|it| self.credentials.sign(it.channel.clone()))
+    }
+
+    /// For any node at that one's address, if its cluster answers to this identity.
+    pub fn channel_naming(&self, identity: &str, name: &str) -> Option<Signed> {
+        let places = self.places.read().unwrap();
+        let place = places.iter().find(|it| it.node.name == name)?;
+        Some(self.credentials.sign(place.channel.naming(identity, "")))
     }
 
     pub fn stubs(&self) -> Vec<(api::Node, Stub)> {
@@ -261,24 +273,42 @@ impl Nodes {
         self.check_witnesses(stub, &node.name, status).await
     }
 
-    /// Asks one of the endpoints where the nodes are, unless a sequencer has served lately.
+    /// Whether no sequencer has served lately.
+    pub fn is_lost(&self) -> bool {
+        !self.pace.any_serves() && self.served_at.lock().unwrap().elapsed() > LOST_AFTER
+    }
+
+    /// If the client is lost, asks one of the endpoints where the nodes are, and chooses the way to them again.
     pub async fn ask_endpoint_if_lost(&self, turn: usize) {
-        let is_lost =
-            !self.pace.any_serves() && self.served_at.lock().unwrap().elapsed() > LOST_AFTER;
-        let address = &self.endpoints[turn % self.endpoints.len()];
-        if is_lost
-            && let Ok(cluster) = describe(address, &self.credentials, Some(&self.identity())).await
-        {
+        let address = self.endpoints[turn % self.endpoints.len()].trim();
+        if !self.is_lost() {
+            return;
+        }
+        let mut may_be_copy = true;
+        if let Ok(cluster) = describe(address, &self.credentials, Some(&self.identity())).await {
             self.follow(&cluster);
+            may_be_copy = !self.witnesses.know_branch_of(&cluster.history);
+        }
+        let turn = turn / self.endpoints.len();
+        let probes = Probes { identity: self.identity(), nodes: self.located(), turn };
+        if (self.credentials.is_forwarded() || !(may_be_copy || probes.lists(address)))
+            && let Some(way) = probes.choose_way(&self.credentials, address).await
+            && self.is_lost()
+            && self.credentials.take_way_of(&way)
+        {
+            self.renew_places();
         }
     }
 
     /// A channel keeps the CA that it was made with, so all are made again once that has changed.
     pub fn follow_ca(&self) {
         let mut trusted = self.trusted.lock().unwrap();
-        if std::mem::replace(&mut *trusted, self.credentials.refresh_ca()) == *trusted {
-            return;
+        if std::mem::replace(&mut *trusted, self.credentials.refresh_ca()) != *trusted {
+            self.renew_places();
         }
+    }
+
+    fn renew_places(&self) {
         let _home = self.home.enter();
         for place in self.places.write().unwrap().iter_mut() {
             if let Ok(renewed) = Place::new(&self.identity(), &place.node, &self.credentials) {
@@ -454,7 +484,7 @@ impl Credentials {
         Ok(NodeChannel::to(
             identity,
             &node.name,
-            endpoint(self.address_of(node), self)?.connect_lazy(),
+            endpoint(&self.address_of(node), self)?.connect_lazy(),
         ))
     }
 

@@ -1,10 +1,14 @@
 //! What a proxy needs beside transactions: to speak for callers that have history marks of their own, and to pass on
 //! the calls for which the client has no policy.
 
-use std::{pin::pin, time::Duration};
+use std::{
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use futures::future::{poll_fn, select_ok};
-use lockstep_api::{self as api, HISTORY_HEADER};
+use lockstep_api::{self as api, ATTEMPT_HEADER, HISTORY_HEADER};
+use lockstep_model::history::Mark;
 use tokio::time::timeout;
 use tonic::{
     Code, Status,
@@ -16,6 +20,7 @@ use crate::{
     Answer, Client, Credentials, Request,
     answer::reason,
     credentials::Signed,
+    link::first_attempt,
     mark::branch_of,
     nodes::{Stub, explain, within},
     succession::SUCCEEDED,
@@ -26,6 +31,15 @@ use crate::{
 const HEAD_START: Duration = Duration::from_millis(50);
 /// Longer than a sequencer takes to check a mark.
 const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What [`Client::pass_on`] adds to a call.
+#[derive(Clone, Copy)]
+pub struct Guards {
+    /// The call presents this client's history mark, and the client depends on what its response shows.
+    pub follows_history: bool,
+    /// It gets an attempt, so that a balancer cannot make it twice.
+    pub needs_attempt: bool,
+}
 
 impl Client {
     pub fn credentials(&self) -> &Credentials {
@@ -61,9 +75,26 @@ impl Client {
         let mut call = tonic::Request::new(TIME_ONLY);
         let header = mark.parse().map_err(|_| Status::invalid_argument("the mark is no text"))?;
         call.metadata_mut().insert(HISTORY_HEADER, header);
-        within(TIMEOUT, Stub::new(self.serving_sequencer().await?).get_status(call)).await?;
-        self.nodes.mark.hear(mark.into(), "");
-        Ok(())
+        within(TIMEOUT, Stub::new(self.serving_sequencer().await?.0).get_status(call)).await?;
+        // A mark that is earlier than this client's own adds nothing to it, whatever its branch.
+        if *mark <= *own { Ok(()) } else { self.nodes.mark.hear(mark.into(), &own) }
+    }
+
+    /// Whether the cluster answers to an identity that another client has been given, perhaps before a replacement or a
+    /// restore. Only nodes can tell.
+    pub async fn answers_to(&self, identity: &str) -> bool {
+        let ask = async |name: String| {
+            let mut stub = Stub::new(self.nodes.channel_naming(identity, &name).ok_or(())?);
+            within(TIMEOUT, stub.describe(api::DescribeRequest {})).await.map_err(drop)
+        };
+        let asks =
+            Vec::from_iter(self.nodes.sequencer_names().into_iter().map(|it| Box::pin(ask(it))));
+        !asks.is_empty() && select_ok(asks).await.is_ok()
+    }
+
+    /// Whether a sequencer takes this client's requests, or has done so a moment ago.
+    pub fn is_served(&self) -> bool {
+        !self.nodes.is_lost()
     }
 
     /// Like [`Client::execute_urgently`], but takes a change that names no version, and sends one copy of that.
@@ -78,21 +109,49 @@ impl Client {
     }
 
     /// Sends any call once, with this client's token: to the node of that name, or if it is empty, to a sequencer that
-    /// serves. `FAILED_PRECONDITION` means that the cluster has lost this client's history.
+    /// serves. `FAILED_PRECONDITION` means that the cluster has lost this client's history, and `UNAVAILABLE` that the call
+    /// may have had its effect.
     pub async fn pass_on(
         &self,
         name: &str,
-        call: http::Request<Body>,
+        mut call: http::Request<Body>,
+        guards: Guards,
     ) -> tonic::Result<http::Response<Body>> {
-        let mut channel = match name {
-            "" => self.serving_sequencer().await?,
-            _ => self.channel_of(name)?,
+        let began = Instant::now();
+        let unsent = |status: Status| match status.code() {
+            Code::Unavailable => Status::deadline_exceeded(status.message()),
+            _ => status,
         };
+        let (mut channel, attempt) = match name {
+            "" => self.serving_sequencer().await.map_err(unsent)?,
+            _ => (self.channel_of(name).map_err(unsent)?, None),
+        };
+        if began.elapsed() > 3 * TIMEOUT {
+            return Err(Status::deadline_exceeded("this process was paused"));
+        }
+        if let Some(attempt) = attempt.filter(|_| guards.needs_attempt) {
+            let attempt = format!("{attempt:032x}").try_into().expect("it is plain text");
+            call.headers_mut().insert(ATTEMPT_HEADER, attempt);
+        }
+        let checked = self.history_mark();
+        if guards.follows_history
+            && let Ok(mark) = checked.parse()
+        {
+            call.headers_mut().insert(HISTORY_HEADER, mark);
+        }
         let failed = |error| Status::unavailable(explain(&Status::from_error(error)));
         poll_fn(|context| Service::<http::Request<Body>>::poll_ready(&mut channel, context))
             .await
             .map_err(failed)?;
-        Ok(channel.call(call).await.map_err(failed)?.map(Body::new))
+        let response = channel.call(call).await.map_err(failed)?;
+        let heard = response.headers().get(HISTORY_HEADER).and_then(|it| it.to_str().ok());
+        if let Some(heard) = heard.filter(|_| guards.follows_history) {
+            self.nodes.mark.hear(heard.into(), &checked)?;
+            // The response goes on unread, and its mark is no earlier than anything in it.
+            let seen = heard.parse().map(|it: Mark| api::Position { epoch: it.epoch.0, index: 0 });
+            self.nodes.mark.see(seen.into_iter());
+        }
+        Ok(response.map(Body::new))
     }
 
     fn channel_of(&self, name: &str) -> tonic::Result<Signed> {
@@ -100,7 +159,8 @@ impl Client {
         self.nodes.channel_of(name).ok_or_else(unknown)
     }
 
-    async fn serving_sequencer(&self) -> tonic::Result<Signed> {
+    /// With an attempt that it will take.
+    async fn serving_sequencer(&self) -> tonic::Result<(Signed, Option<u128>)> {
         let nodes = &self.nodes;
         if nodes.succession.lock().unwrap().has_happened() {
             return Err(Status::failed_precondition(SUCCEEDED));
@@ -108,7 +168,7 @@ impl Client {
         let ask = async |name: String| {
             let channel = self.channel_of(&name)?;
             match nodes.status_if_history_holds(&mut Stub::new(channel.clone()), TIMEOUT).await {
-                Ok(status) if status.serving => Ok((name, Ok(channel))),
+                Ok(status) if status.serving => Ok((name, Ok((channel, first_attempt(&status))))),
                 Ok(_) => Err(Status::unavailable("no sequencer serves")),
                 Err(lost) if lost.code() == Code::FailedPrecondition => {
                     // A copy of the cluster lacks the history too.

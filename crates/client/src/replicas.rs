@@ -293,7 +293,7 @@ async fn keep_link(place: Place, nodes: Arc<Nodes>, events: mpsc::UnboundedSende
         let (mut stream, checked) = timeout(DIAL_TIMEOUT, open).await.ok()?.ok()?;
         report(Event::Opened(Link::Open(frames, began.elapsed().max(MIN_SILENCE))))?;
         while let Some(api::Answers { answers, history }) = stream.message().await.ok()? {
-            nodes.mark.hear(history, &checked).then_some(())?;
+            nodes.hear_replica(history, &checked).await.then_some(())?;
             nodes.mark.see(answers.iter().filter_map(|it| it.position));
             report(Event::Answers(answers))?;
         }

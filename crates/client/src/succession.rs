@@ -4,16 +4,17 @@
 //! waiting. A client takes strangers for its cluster's *successor* if it has once reached its own, now reaches that
 //! nowhere, and finds strangers at two sequencers' addresses at least, which is the least that a cluster can serve with.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) const SUCCEEDED: &str = "another cluster has taken the place of this client's, and \
     acknowledged writes may be gone. Check your recent writes with a new client";
 
 /// Who answered the last attempt to open a pipeline.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) enum Met {
     Own,
-    Stranger,
+    /// With what tells it from other strangers.
+    Stranger(String),
     Nobody,
 }
 
@@ -30,8 +31,13 @@ impl Succession {
     }
 
     pub fn has_happened(&self) -> bool {
-        let count = |met| self.by_route.values().filter(|&&it| it == met).count();
-        self.has_met_own && count(Met::Own) == 0 && count(Met::Stranger) >= 2
+        let strangers = self.by_route.values().filter_map(|met| match met {
+            Met::Stranger(who) => Some(who),
+            _ => None,
+        });
+        self.has_met_own
+            && !self.by_route.values().any(|it| *it == Met::Own)
+            && BTreeSet::from_iter(strangers).len() >= 2
     }
 }
 
@@ -41,11 +47,13 @@ fn strangers_succeed_a_cluster_only_once_it_is_gone_and_they_are_several() {
     let after = |rounds: &[[Met; 3]]| {
         let mut succession = Succession::default();
         let all = rounds.iter().flat_map(|round| round.iter().enumerate());
-        all.for_each(|(route, &met)| succession.note(route, met));
+        all.for_each(|(route, met)| succession.note(route, met.clone()));
         succession.has_happened()
     };
-    assert!(after(&[[Own; 3], [Stranger, Stranger, Nobody]]));
-    assert!(!after(&[[Own; 3], [Stranger, Stranger, Own]]));
-    assert!(!after(&[[Own; 3], [Stranger, Nobody, Nobody]]));
-    assert!(!after(&[[Stranger; 3]]));
+    let (own, stranger) = (|| [Own, Own, Own], |name: &str| Stranger(name.into()));
+    assert!(after(&[own(), [stranger("a"), stranger("b"), Nobody]]));
+    assert!(!after(&[own(), [stranger("a"), stranger("b"), Own]]));
+    assert!(!after(&[own(), [stranger("a"), Nobody, Nobody]]));
+    assert!(!after(&[own(), [stranger("a"), stranger("a"), Nobody]]));
+    assert!(!after(&[["a", "b", "c"].map(stranger)]));
 }

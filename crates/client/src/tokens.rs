@@ -41,7 +41,7 @@ impl Client {
         let mut call = desk.change(token);
         let checked = self.nodes.mark.present(&mut call);
         let made = within(CHANGE_TIMEOUT, desk.stub.create(call)).await.map_err(failure)?;
-        self.nodes.mark.hear(made.history.clone(), &checked);
+        self.nodes.mark.hear(made.history.clone(), &checked).map_err(failure)?;
         Ok(made)
     }
 
@@ -52,7 +52,7 @@ impl Client {
         let mut call = desk.change(token);
         let checked = self.nodes.mark.present(&mut call);
         let list = within(CHANGE_TIMEOUT, desk.stub.revoke(call)).await.map_err(failure)?;
-        self.nodes.mark.hear(list.history.clone(), &checked);
+        self.nodes.mark.hear(list.history.clone(), &checked).map_err(failure)?;
         Ok(list)
     }
 
@@ -63,7 +63,7 @@ impl Client {
         let mut call = desk.change(token);
         let checked = self.nodes.mark.present(&mut call);
         let list = within(CHANGE_TIMEOUT, desk.stub.set_weight(call)).await.map_err(failure)?;
-        self.nodes.mark.hear(list.history.clone(), &checked);
+        self.nodes.mark.hear(list.history.clone(), &checked).map_err(failure)?;
         Ok(list)
     }
 

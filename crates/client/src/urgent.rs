@@ -2,7 +2,7 @@
 //!
 //! An administrator has room outside the tokens' pool, but only for single calls that ask for it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::select_ok;
 use lockstep_api::{self as api, node::Group};
@@ -34,7 +34,7 @@ impl Client {
 
     /// `None` if this too has had no effect, for want of a sequencer or of room.
     pub(crate) async fn send_alone(&self, request: Request) -> Option<Answer> {
-        let timeout = request.timeout.unwrap_or(TIMEOUT);
+        let (began, timeout) = (Instant::now(), request.timeout.unwrap_or(TIMEOUT));
         let stubs = self.nodes.stubs().into_iter();
         let sequencers = stubs.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
         let ask = async |(_, mut stub)| match self
@@ -47,15 +47,19 @@ impl Client {
         };
         let ((mut stub, attempt), _) =
             select_ok(sequencers.map(|it| Box::pin(ask(it)))).await.ok()?;
+        // This process has been paused, and its caller has given up.
+        (began.elapsed() < timeout + STATUS_TIMEOUT).then_some(())?;
 
         let mut frame = Vec::new();
         self.identify(request).append_to(&mut frame, 0, timeout.as_millis() as u32, attempt);
         let mut call = once(attempt, api::Requests::decode(&frame[..]).ok()?.requests.pop()?);
         call.metadata_mut().insert(api::URGENT_HEADER, MetadataValue::from_static("1"));
         let checked = self.nodes.mark.present(&mut call);
-        match within(timeout + STATUS_TIMEOUT, stub.execute(call)).await {
+        let hear =
+            |it: api::Answer| self.nodes.mark.hear(it.history.clone(), &checked).map(|()| it);
+        match within(timeout + STATUS_TIMEOUT, stub.execute(call)).await.and_then(hear) {
             Ok(answer) => {
-                self.nodes.mark.hear(answer.history.clone(), &checked);
+                self.nodes.mark.see(answer.position.into_iter());
                 Some(answer.into())
             }
             // Only a refusal at the door comes with this advice.

@@ -70,6 +70,12 @@ impl Witnesses {
         timeout(patience, self.0.subscribe().wait_for(|it| holds(&it.agreed))).await.is_ok()
     }
 
+    /// Whether a node with this mark may be of the cluster that has served so far, if any has.
+    pub fn know_branch_of(&self, mark: &str) -> bool {
+        let (agreed, lot) = (&self.0.borrow().agreed, mark.parse().map(|it: Mark| it.lot()));
+        agreed.is_empty() || lot.is_ok_and(|it| agreed.contains(&Some(it)))
+    }
+
     /// Fails unless the sequencer that has given this status may be sent requests, once its witnesses are checked.
     pub fn require_majority(&self, status: &api::NodeStatus) -> tonic::Result<()> {
         match self.0.borrow().agreed.is_empty() && gives_marks(status) {
@@ -113,16 +119,32 @@ impl Nodes {
         self.check_witnesses(&mut stub, name, &status).await?;
         self.witnesses.require_majority(&status)
     }
+
+    /// Like [`hear`](crate::mark::Mark::hear), for a node that has no witnesses. A copy's replica accepts any mark from
+    /// before the copy was made, so only the sequencers can lead a client to another branch.
+    pub async fn hear_replica(&self, heard: String, checked: &str) -> bool {
+        if !self.mark.is_on_branch_of(&heard)
+            && let Ok(mark) = heard.parse::<Mark>()
+            && !self.is_own_branch(mark.lot()).await
+        {
+            return false;
+        }
+        self.mark.hear(heard, checked).is_ok()
+    }
+
+    async fn is_own_branch(&self, lot: u64) -> bool {
+        let holds = |agreed: &BTreeSet<_>| agreed.contains(&None) || agreed.contains(&Some(lot));
+        self.pace.note_use();
+        // A branch may have begun since the last statuses.
+        lot == 0 || self.witnesses.agree_within(2 * STATUS_INTERVAL, holds).await
+    }
 }
 
 impl Client {
     /// Whether a replica that names the branch with this lot is of the sequencers' history, and so no copy's. Replicas
     /// of 0.2.0 may give the lot 0, and are believed.
     pub async fn is_own_branch(&self, lot: u64) -> bool {
-        let holds = |agreed: &BTreeSet<_>| agreed.contains(&None) || agreed.contains(&Some(lot));
-        self.nodes.pace.note_use();
-        // A branch may have begun since the last statuses.
-        lot == 0 || self.nodes.witnesses.agree_within(2 * STATUS_INTERVAL, holds).await
+        self.nodes.is_own_branch(lot).await
     }
 }
 

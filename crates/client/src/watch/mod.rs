@@ -8,7 +8,7 @@ mod link;
 mod state;
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     future::poll_fn,
     pin::Pin,
     sync::{
@@ -20,12 +20,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::Stream;
+use futures::{FutureExt, Stream, future::BoxFuture};
 use lockstep_api::{self as api, WatchUpdate, node::Group};
 use lockstep_model::{PartitionId, Placement};
 use prost::Message;
 use state::{State, Task};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::Instant};
 
 use crate::{
     Answer, Client, Credentials, Error,
@@ -44,10 +44,17 @@ pub trait WatchHost: Send + Sync + 'static {
     /// Whom to ask for a partition's rows after so many failures, with the cluster's identity.
     fn source(&self, partition: PartitionId, failures: usize) -> Option<(String, api::Node)>;
     fn credentials(&self) -> Result<Credentials, Error>;
-    /// Called before a caller can learn of this epoch.
-    fn see(&self, _epoch: u64) {}
-    /// Says how much memory the hub holds, and asks whether it may take more.
-    fn hold(&self, _bytes: usize) -> bool {
+    /// The history mark to present, which is no earlier than any that has been heard.
+    fn mark(&self) -> String;
+    /// Takes in a message's mark and newest epoch, before a caller can learn of them. `checked` is the mark that its call
+    /// has presented. Gives false if the message may be of another history.
+    fn hear<'a>(&'a self, mark: String, checked: &'a str, epoch: u64) -> BoxFuture<'a, bool>;
+    /// Whether to believe this node that the cluster has lost the mark.
+    fn believes_loss<'a>(&'a self, _: &'a api::Node) -> BoxFuture<'a, bool> {
+        async { false }.boxed()
+    }
+    /// Whether the cluster is known to have watches, which came with release 0.3.
+    fn has_watches(&self) -> bool {
         true
     }
 }
@@ -56,13 +63,19 @@ pub struct WatchHub {
     host: Box<dyn WatchHost>,
     runtime: Handle,
     state: Mutex<State>,
+    /// How many calls have failed for each partition, and when the last did. It outlasts the partition's link.
+    failures: Mutex<BTreeMap<PartitionId, (usize, Instant)>>,
 }
 
 impl WatchHub {
-    /// Its tasks run on the current runtime, and only while it has watches.
-    pub fn new(host: impl WatchHost) -> Arc<WatchHub> {
-        let (runtime, state) = (Handle::current(), Mutex::default());
-        Arc::new(WatchHub { host: Box::new(host), runtime, state })
+    /// Its tasks run on the current runtime, and only while it has watches. `hold` is told how much memory the hub holds,
+    /// and says whether it may take more.
+    pub fn new(
+        host: impl WatchHost,
+        hold: impl FnMut(usize) -> bool + Send + 'static,
+    ) -> Arc<WatchHub> {
+        let (runtime, state) = (Handle::current(), State::new(Box::new(hold)).into());
+        Arc::new(WatchHub { host: Box::new(host), runtime, state, failures: Mutex::default() })
     }
 
     pub fn watches(self: &Arc<Self>) -> Watches {
@@ -126,6 +139,11 @@ impl Watches {
         poll_fn(|context| self.poll_encoded(context)).await
     }
 
+    /// A history mark that is no earlier than any update so far.
+    pub fn history_mark(&self) -> String {
+        self.hub.host.mark()
+    }
+
     fn poll_encoded(&self, context: &Context) -> Poll<Vec<u8>> {
         self.hub.change(|state| state.poll_take(self.set, context.waker()))
     }
@@ -186,6 +204,11 @@ impl Client {
     pub fn watches(&self) -> Watches {
         self.watch_hub.watches()
     }
+
+    /// Another hub for this client's watches, with a limit on memory as in [`WatchHub::new`].
+    pub fn watch_hub(&self, hold: impl FnMut(usize) -> bool + Send + 'static) -> Arc<WatchHub> {
+        WatchHub::new(OwnCluster { nodes: self.nodes.clone(), zone: self.zone.clone() }, hold)
+    }
 }
 
 pub(crate) struct OwnCluster {
@@ -213,7 +236,29 @@ impl WatchHost for OwnCluster {
         Ok(self.nodes.credentials.clone())
     }
 
-    fn see(&self, epoch: u64) {
-        self.nodes.mark.see([api::Position { epoch, index: 0 }].into_iter());
+    fn mark(&self) -> String {
+        self.nodes.mark.get()
+    }
+
+    fn hear<'a>(&'a self, mark: String, checked: &'a str, epoch: u64) -> BoxFuture<'a, bool> {
+        let hear = async move {
+            let is_own = self.nodes.hear_replica(mark, checked).await;
+            self.nodes.mark.see(is_own.then_some(api::Position { epoch, index: 0 }).into_iter());
+            is_own
+        };
+        hear.boxed()
+    }
+
+    /// A copy of the cluster lacks the history too.
+    fn believes_loss<'a>(&'a self, node: &'a api::Node) -> BoxFuture<'a, bool> {
+        let check = async {
+            let Some(channel) = self.nodes.channel_of(&node.name) else { return false };
+            self.nodes.check_sequencer(&node.name, &channel).await.is_ok()
+        };
+        check.boxed()
+    }
+
+    fn has_watches(&self) -> bool {
+        self.nodes.latest.read().unwrap().0.bounded_reads
     }
 }

@@ -25,9 +25,14 @@ const MESSAGE_REQUESTS: usize = 1024;
 /// What a set's copies are expected to take, until some have come, and at least.
 const FIRST_COPY_BYTES: usize = 16 << 10;
 const MIN_COPY_BYTES: usize = 256;
+/// What a full hub still keeps for a caller that is busy with its last message.
+const UNREAD_BYTES_IF_FULL: usize = 16 << 10;
 
-#[derive(Default)]
+/// See [`WatchHub::new`](super::WatchHub::new).
+type Hold = Box<dyn FnMut(usize) -> bool + Send>;
+
 pub struct State {
+    hold: Hold,
     last_id: u64,
     sets: HashMap<u64, Set>,
     links: BTreeMap<PartitionId, Link>,
@@ -35,7 +40,7 @@ pub struct State {
     ready: Vec<u64>,
     waiting: BTreeSet<u64>,
     is_reviewed: bool,
-    /// Of the watches and the unread updates, and what the host was last told and said.
+    /// Of the watches and the unread updates, and what `hold` was last told and said.
     bytes: usize,
     told_bytes: usize,
     is_full: bool,
@@ -56,10 +61,30 @@ struct Set {
     /// The copies that have been asked for since the last review, and have not come. A dead partition holds up no other.
     awaited: usize,
     copy_bytes: usize,
-    unread: VecDeque<Vec<u8>>,
+    unread: VecDeque<Unread>,
     unread_bytes: usize,
+    /// How much of that is fresh copies. They do not make the changes behind them give way to yet another.
+    unread_copy_bytes: usize,
     max_unread_bytes: usize,
     reader: Option<Waker>,
+    /// Whether its caller has asked for updates, and has yet to take any.
+    is_awaited: bool,
+}
+
+#[derive(Default)]
+struct Unread {
+    message: Vec<u8>,
+    copy_bytes: usize,
+}
+
+impl Set {
+    fn has_room_for(&self, update: &WatchUpdate, is_hub_full: bool) -> bool {
+        let counted = self.unread_bytes - if update.fresh { 0 } else { self.unread_copy_bytes };
+        // A caller that keeps up gets its changes even from a full hub, since it frees their room at once.
+        let most_if_full = if self.is_awaited { MESSAGE_BYTES } else { UNREAD_BYTES_IF_FULL };
+        counted < self.max_unread_bytes
+            && !(is_hub_full && self.unread_bytes + update.encoded_len() > most_if_full)
+    }
 }
 
 struct Watch {
@@ -94,6 +119,23 @@ impl Link {
 }
 
 impl State {
+    pub fn new(hold: Hold) -> State {
+        let (sets, links, ready, waiting, wakers) = Default::default();
+        State {
+            hold,
+            last_id: 0,
+            sets,
+            links,
+            ready,
+            waiting,
+            is_reviewed: false,
+            bytes: 0,
+            told_bytes: 0,
+            is_full: false,
+            wakers,
+        }
+    }
+
     pub fn open(&mut self, max_unread_bytes: usize) -> u64 {
         self.last_id += 1;
         let set = Set { max_unread_bytes, copy_bytes: FIRST_COPY_BYTES, ..Set::default() };
@@ -170,24 +212,31 @@ impl State {
 
     fn give(&mut self, set: u64, update: &WatchUpdate) {
         let set = self.sets.get_mut(&set).expect("it has a watch");
-        if set.unread.back().is_none_or(|it| it.len() >= MESSAGE_BYTES) {
-            set.unread.push_back(Vec::new());
+        if set.unread.back().is_none_or(|it| it.message.len() >= MESSAGE_BYTES) {
+            set.unread.push_back(Unread::default());
         }
-        let message = set.unread.back_mut().expect("it has one");
+        let Unread { message, copy_bytes } = set.unread.back_mut().expect("it has one");
         let before = message.len();
         prost::encoding::message::encode(1, update, message);
-        set.unread_bytes += message.len() - before;
-        self.bytes += message.len() - before;
+        let added = message.len() - before;
+        if update.fresh {
+            *copy_bytes += added;
+            set.unread_copy_bytes += added;
+        }
+        set.unread_bytes += added;
+        self.bytes += added;
         self.wakers.extend(set.reader.take());
     }
 
     pub fn poll_take(&mut self, id: u64, reader: &Waker) -> Poll<Vec<u8>> {
         let set = self.set(id);
-        let Some(message) = set.unread.pop_front() else {
+        set.is_awaited = set.unread.is_empty();
+        let Some(Unread { message, copy_bytes }) = set.unread.pop_front() else {
             set.reader = Some(reader.clone());
             return Poll::Pending;
         };
         set.unread_bytes -= message.len();
+        set.unread_copy_bytes -= copy_bytes;
         self.bytes -= message.len();
         self.ready.push(id);
         Poll::Ready(message)
@@ -217,6 +266,10 @@ impl State {
                     update.ids[0] = id;
                     self.pass_on(set, id, &update);
                 }
+                // One update can be for thousands of watches.
+                if self.bytes > self.told_bytes + MESSAGE_BYTES {
+                    self.weigh();
+                }
             }
             own_ids = update.ids;
         }
@@ -236,11 +289,9 @@ impl State {
             }
             Some(why) => self.end(of, id, why.clone()),
             None if update.stale => self.tell_stale(of, id),
-            // A caller that keeps up gets its changes even so, since it frees their room at once.
-            None if set.unread_bytes >= set.max_unread_bytes
-                || (is_full && set.unread_bytes + update.encoded_len() > MESSAGE_BYTES) =>
-            {
-                self.let_rest(of, id)
+            None if !set.has_room_for(update, is_full) => {
+                self.tell_stale(of, id);
+                self.let_rest(of, id);
             }
             None => {
                 if update.fresh {
@@ -282,14 +333,22 @@ impl State {
         self.is_reviewed
     }
 
+    fn weigh(&mut self) {
+        self.told_bytes = self.bytes;
+        self.is_full = !(self.hold)(self.bytes);
+    }
+
     /// Places the watches for which there is room. Gives the tasks to begin, and those to wake.
     pub fn settle(&mut self, host: &dyn WatchHost) -> (Vec<Task>, Vec<Waker>) {
-        if std::mem::replace(&mut self.told_bytes, self.bytes) != self.bytes || self.is_full {
-            self.is_full = !host.hold(self.bytes);
+        if self.told_bytes != self.bytes || self.is_full {
+            self.weigh();
         }
         let (mut tasks, mut placement) = (Vec::new(), None);
         for of in self.ready.drain(..) {
             let Some(set) = self.sets.get_mut(&of) else { continue };
+            if self.is_full && !set.is_awaited {
+                continue;
+            }
             while set.unread_bytes + set.awaited * set.copy_bytes.max(MIN_COPY_BYTES)
                 < set.max_unread_bytes / 4
                 && let Some(id) = set.waiting.pop_first()

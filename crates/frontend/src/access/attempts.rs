@@ -3,7 +3,8 @@
 //! A caller sees the answer to only one of the twins. If that is a refusal, the other must not run. So each status has
 //! a new *ticket*, and a request names its *attempt* by a ticket and a count. Tickets begin at a random number for each
 //! token and process, so that no other sequencer takes them, and not this one after a restart. Whatever is not taken is
-//! answered as unknown, and the caller sends it again under its id.
+//! answered as unknown, and the caller sends it again under its id. An HTTP response names the attempt if it has been
+//! taken, since a refusal may also come from a node that has not looked at the attempt.
 //!
 //! Invariant: no attempt is taken twice. One that may have been forgotten is not taken.
 
@@ -13,9 +14,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use lockstep_api::{self as api, ATTEMPT_HEADER};
-use tonic::Code;
 
 use crate::{access::guard::Denial, codec::wire};
 
@@ -67,20 +67,26 @@ impl Attempts {
         let attempt = wire::attempt_of(request)?.try_into().map(u128::from_be_bytes);
         let answer = match attempt {
             Ok(attempt) if self.taken.lock().unwrap().take(attempt) => return None,
-            Ok(_) => {
-                api::Answer { status: api::Status::Unknown.into(), ..repeated().into_answer() }
-            }
+            Ok(_) => repeated().into_answer(),
             Err(_) => malformed().into_answer(),
         };
         Some(api::Answer { sequence: wire::sequence_of(request), ..answer })
     }
 
-    /// Takes the attempt in a call's header, which may be refused before its body is read.
-    pub(crate) fn take_from(&self, headers: &HeaderMap) -> Result<(), Denial> {
-        let Some(header) = headers.get(ATTEMPT_HEADER) else { return Ok(()) };
+    /// Takes the attempt in a call's header, which may be refused before its body is read. Gives it, for the response.
+    pub(crate) fn take_from(&self, headers: &HeaderMap) -> Result<Option<HeaderValue>, Denial> {
+        let Some(header) = headers.get(ATTEMPT_HEADER) else { return Ok(None) };
         let attempt = header.to_str().ok().and_then(|hex| u128::from_str_radix(hex, 16).ok());
-        let is_taken = self.taken.lock().unwrap().take(attempt.ok_or_else(malformed)?);
-        is_taken.then_some(()).ok_or_else(repeated)
+        let attempt = attempt.ok_or_else(malformed)?;
+        let is_taken = self.taken.lock().unwrap().take(attempt);
+        // The header itself would keep the connection's whole buffer alive.
+        is_taken.then(|| format!("{attempt:032x}").try_into().ok()).ok_or_else(repeated)
+    }
+
+    /// Whether a caller may still have a ticket that is good.
+    pub(crate) fn is_in_use(&self) -> bool {
+        let newest = self.taken.lock().unwrap().newest_ticket - self.first_ticket;
+        newest > 0 && self.began.elapsed() < Duration::from_micros(newest) + TICKET_LIFETIME
     }
 }
 
@@ -114,10 +120,8 @@ impl Taken {
     }
 }
 
-/// As a gRPC error, which a caller takes as unknown.
 fn repeated() -> Denial {
-    let (http, grpc) = (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable);
-    Denial { http, grpc, code: "repeated", message: REPEATED.into() }
+    Denial::unknown("repeated", REPEATED.into())
 }
 
 fn malformed() -> Denial {

@@ -15,11 +15,11 @@ use axum::{
 };
 use lockstep_api::{self as api, BAD_TOKEN, request::Operation};
 use tokio::time::Instant;
-use tonic::{Code, Status};
+use tonic::{Code, Status, metadata::MetadataValue};
 
 use crate::{
     Frontend,
-    access::revocation,
+    access::{revocation, subject},
     codec::{convert, json},
     services::http::Reply,
 };
@@ -296,6 +296,11 @@ impl Denial {
         }
     }
 
+    /// For a call that may have had its effect, or whose twin may.
+    pub fn unknown(code: &'static str, message: String) -> Denial {
+        Denial { http: StatusCode::GATEWAY_TIMEOUT, grpc: Code::Unavailable, code, message }
+    }
+
     pub fn no_room() -> Denial {
         let (http, grpc) = (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted);
         Denial { http, grpc, ..denial("overloaded", NO_ROOM) }
@@ -309,22 +314,26 @@ impl Denial {
         (self.grpc == Code::ResourceExhausted).then_some(NO_ROOM_RETRY_AFTER)
     }
 
-    fn is_retryable(&self) -> bool {
+    pub fn is_retryable(&self) -> bool {
         matches!(self.grpc, Code::Unavailable | Code::ResourceExhausted)
     }
 
     pub fn into_answer(self) -> api::Answer {
         let (retryable, retry_after) = (self.is_retryable(), self.retry_after());
-        convert::with_advice(convert::refused(self.code, self.message, retryable), retry_after)
+        let mut answer = convert::refused(self.code, self.message, retryable);
+        if self.http == StatusCode::GATEWAY_TIMEOUT {
+            answer.set_status(api::Status::Unknown);
+        }
+        convert::with_advice(answer, retry_after)
     }
 
     /// In the protocol of the call.
     pub fn reply_to(self, call: &Parts) -> Response {
-        let content_type = call.headers.get(header::CONTENT_TYPE);
-        if content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc")) {
-            return Status::from(self).into_http();
-        }
-        self.into_response()
+        self.reply(subject::speaks_grpc(call))
+    }
+
+    pub fn reply(self, is_grpc: bool) -> Response {
+        if is_grpc { Status::from(self).into_http() } else { self.into_response() }
     }
 }
 
@@ -332,6 +341,10 @@ impl From<Denial> for Status {
     fn from(denial: Denial) -> Status {
         let retry_after = denial.retry_after();
         let mut status = Status::new(denial.grpc, denial.message);
+        if denial.code == "history_changed" {
+            // Other calls mean something else by the same code.
+            status.metadata_mut().insert(api::HISTORY_HEADER, MetadataValue::from_static(""));
+        }
         if let Some(wait) = retry_after {
             // gRPC's own name for the advice, which its retry policies obey.
             status

@@ -7,10 +7,11 @@
 //! A restored cluster answers to its parent's identity only if it has all the addresses of the parent's first lane.
 //! Anywhere else it may be a drill, whose parent is alive.
 //!
-//! Invariant: a node takes no transaction until it has compared every part of the identity that the call names.
+//! Invariant: a node serves only calls about itself until it has compared every part of the identity that the call names.
 
 use std::{fmt, time::Instant};
 
+use axum::http::request::Parts;
 use lockstep_api::{Addressee, identity_of_id};
 use lockstep_membership::{
     founding::{Founding, Holding},
@@ -18,7 +19,13 @@ use lockstep_membership::{
 };
 use lockstep_model::{Digest, LaneId, NodeId, Zone, codec};
 
-use crate::{Frontend, access::guard::Denial};
+use crate::{
+    Frontend,
+    access::{
+        guard::Denial,
+        subject::{GET_STATUS, Subject},
+    },
+};
 
 /// A node that has yet to join its cluster knows only some parts, and a node of 0.2.0 gives only the id.
 #[derive(Clone, Debug, PartialEq)]
@@ -55,24 +62,18 @@ impl Frontend {
     pub(crate) fn answer_to(
         &self,
         wanted: &Addressee,
-        path: &str,
+        call: &Parts,
     ) -> (Addressee, Result<(), Denial>) {
         let has_read_folder = self.standing.borrow().is_some();
         let (own, name) = (self.identity_anywhere(), self.me.to_string());
-        let named = Identity::parse(&wanted.cluster).filter(|named| match path {
+        let named = Identity::parse(&wanted.cluster).filter(|named| match call.uri.path() {
             // Its answer has the founding and the site, so that its caller can explain a difference.
             "/lockstep.v1.Recovery/GetStanding" => named.id == own.id,
-            "/lockstep.v1.Lockstep/GetStatus" if named.id == own.id && self.is_stray_in(named) => {
-                true
-            }
+            GET_STATUS if named.id == own.id && self.is_stray_in(named) => true,
             _ => own.may_be(named) || self.is_restored_in_place_of(named),
         });
-        let is_sure = |named: &Identity| match path {
-            "/lockstep.v1.Lockstep/Execute" | "/lockstep.v1.Lockstep/Pipeline" => {
-                own.knows_as_much_as(named)
-            }
-            _ => true,
-        };
+        let is_sure =
+            |named: &Identity| Subject::of(call) == Subject::Node || own.knows_as_much_as(named);
         // Until it has read its folder, a node cannot tell whether it was restored from the caller's cluster.
         let is_stranger = named.is_none() && has_read_folder;
         // A caller needs no token to get this far, so it is told only what it has sent.

@@ -6,5 +6,6 @@ pub mod headers;
 pub mod identity;
 pub mod revocation;
 pub mod spelling;
+pub mod subject;
 pub mod unheard;
 pub mod witnesses;

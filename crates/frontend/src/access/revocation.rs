@@ -8,6 +8,9 @@
 //! that it lets in. For what it answers alone, it needs a *lease*, which ends soon after it was last in touch. A
 //! revocation is confirmed only once every node has it, or has lost its lease.
 //!
+//! A recovery cannot wait for a lease. So a node takes a voucher only once most members of the epoch log have accepted
+//! the caller's token. Most of them hold each revocation, so one of those would know.
+//!
 //! Invariant: a path that is not named here is closed in doubt and without a lease, so a new route need not remember.
 
 use std::{
@@ -15,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use lockstep_api::{self as api, BAD_TOKEN, lockstep_client::LockstepClient};
 use lockstep_platform::security::Grant;
 use tokio::time::{sleep, timeout};
@@ -28,6 +31,8 @@ const UNCHECKED: &str = "it has not yet compared its tokens with the catalog's, 
                          partition must run";
 pub const OUT_OF_TOUCH: &str =
     "it is out of touch with the epoch log, and may have missed a revocation";
+const NO_MAJORITY: &str =
+    "most members of the epoch log have not confirmed that this token is in force";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Why the node's copy of the tokens may lack a revocation. It does not serve meanwhile.
@@ -66,8 +71,6 @@ fn need(frontend: &Frontend, path: &str) -> Need {
         // The catalog cannot be read until the cluster has been founded, and its logs recovered.
         ("lockstep.v1.Recovery", Some("GetEvidence" | "GetStanding" | "Found")) => Need::Nothing,
         ("lockstep.v1.Recovery", Some("Vouch")) => Need::Confirmed,
-        // A cluster may be down until its sequencers have been replaced.
-        ("lockstep.v1.Recovery", Some("Announce")) => Need::Checked,
         // A replica has leases only once it has made this promise, and a retired one may have no lane left.
         ("lockstep.v1.Configuration", Some("PromiseFormat")) if !frontend.is_sequencer() => {
             Need::Checked
@@ -114,6 +117,35 @@ pub fn is_out_of_touch(frontend: &Frontend) -> bool {
         touch.unbroken_since(tuning.lease()).is_none()
             || (touch.has_had_break() && touch.lasted() < tuning.interval)
     })
+}
+
+/// Whether the node can tell a revoked token from a good one by itself.
+pub fn is_sure(frontend: &Frontend) -> bool {
+    doubt(frontend).is_none() && !is_out_of_touch(frontend)
+}
+
+/// For a node that has no lease. Fails unless most members of the epoch log, asked now, accept the caller's token.
+pub async fn check_with_members(nodes: &Replicas) -> Result<(), Denial> {
+    let frontend = &nodes.frontend;
+    if frontend.keyring.is_none() {
+        return Ok(());
+    }
+    let members = frontend.shape.get().placement.topology().epoch_members();
+    let ask = async |node| {
+        let request = api::StatusRequest { time_only: true, ..Default::default() };
+        let ask = |channel, it| async { LockstepClient::new(channel).get_status(it).await };
+        if node == frontend.me { Ok(()) } else { nodes.call(node, request, ask).await.map(drop) }
+    };
+    let (mut missing, mut is_revoked) = (members.len() / 2 + 1, false);
+    let mut answers = FuturesUnordered::from_iter(members.into_iter().map(ask));
+    while let Some(answer) = answers.next().await {
+        missing -= usize::from(answer.is_ok());
+        is_revoked |= answer.is_err_and(|it| it.code() == Code::Unauthenticated);
+        if missing == 0 {
+            return Ok(());
+        }
+    }
+    Err(if is_revoked { Denial::unauthenticated(BAD_TOKEN) } else { Denial::waiting(NO_MAJORITY) })
 }
 
 /// Returns once no node vouches for a table before this version. The log must have its revocations already.

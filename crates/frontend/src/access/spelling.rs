@@ -3,14 +3,26 @@
 //! A caller may paste a name into a URL without escaping it. Some characters then end the name, or
 //! stand for others. And a proxy or a library may tidy a path, so that a spelling works at first and
 //! names another key once it is sent another way. Each refusal says how to write the name.
+//!
+//! A proxy that decodes a path and then tidies it leaves nothing to refuse. So a caller may repeat the path in a header,
+//! which proxies leave alone.
 
-use axum::http::{StatusCode, request::Parts};
-use percent_encoding::percent_decode_str;
+use axum::http::{HeaderValue, StatusCode, request::Parts};
+use percent_encoding::{percent_decode, percent_decode_str};
 
 use crate::{access::guard::Denial, net::fragments::Fragment};
 
+const PATH_HEADER: &str = "lockstep-path";
+
 pub fn check(call: &Parts) -> Result<(), Denial> {
     let (path, query) = (call.uri.path(), call.uri.query());
+    let is_as_sent =
+        |sent: &HeaderValue| percent_decode(sent.as_bytes()).eq(percent_decode_str(path));
+    if !call.headers.get(PATH_HEADER).is_none_or(is_as_sent) {
+        let message =
+            "the path is not the one in `lockstep-path`: have each proxy pass it on unchanged";
+        return Err(Denial::invalid(StatusCode::BAD_REQUEST, message.into()));
+    }
     let fragment = call.extensions.get::<Fragment>().map(|_| "a raw `#`: write it as %23");
     match fragment.or_else(|| flaw(path.strip_prefix("/v1/")?, query)) {
         Some(flaw) => Err(Denial::invalid(StatusCode::BAD_REQUEST, format!("the URL has {flaw}"))),

@@ -18,7 +18,7 @@ use lockstep_sequencer::Answer;
 
 use crate::codec::quoting;
 
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Decoders stop at this many keys, arguments, checks or mutations, to bound their memory.

@@ -398,16 +398,20 @@ fn node(node: &api::Node) -> Value {
     json!({"name": node.name, "role": role, group: number, "zone": node.zone, "address": node.address})
 }
 
-pub fn cluster(
-    api::Cluster { id, partitions, lanes, nodes, request_ttl_s, .. }: &api::Cluster,
-) -> Value {
-    let nodes: Vec<_> = nodes.iter().map(node).collect();
+/// `giver` is the node that has given the description and the ticket, or empty for a proxy.
+pub fn cluster(cluster: &api::Cluster, giver: &str, ticket: Option<u64>) -> Value {
     json!({
-        "id": id,
-        "partitions": partitions,
-        "lanes": lanes,
-        "request_ttl_s": request_ttl_s,
-        "nodes": nodes,
+        "id": cluster.id,
+        "identity": cluster.addressed_as(),
+        "founding": cluster.founding,
+        "history": cluster.history,
+        "bounded_reads": cluster.bounded_reads,
+        "partitions": cluster.partitions,
+        "lanes": cluster.lanes,
+        "request_ttl_s": cluster.request_ttl_s,
+        "nodes": cluster.nodes.iter().map(node).collect::<Value>(),
+        "node": giver,
+        "ticket": ticket.map(|it| format!("{it:016x}")).unwrap_or_default(),
     })
 }
 

@@ -68,7 +68,10 @@ async fn call(
             let read = |encoded| async move {
                 let (page, room) =
                     merge::read(frontend, client, headers, wire::message(encoded)?).await?;
-                Ok((merge::Page { history: frontend.history.mark_for(headers), ..page }, room))
+                Ok((
+                    merge::Page { history: frontend.history.mark_since(client.checked)?, ..page },
+                    room,
+                ))
             };
             grpc::page(client, request, read).await
         }

@@ -125,10 +125,10 @@ impl Frontend {
         sizes.into_iter().map(|(name, bytes)| (name, bytes as u64))
     }
 
-    /// A report that names no key or tag, unless the client may read.
+    /// A report that names no key or tag, unless the client is known to be one that may read.
     pub(crate) async fn report_for(&self, client: &Client) -> Report {
         let mut report = self.report(&client.tenancy).await;
-        if !client.grant.rights.may_read() {
+        if !client.grant.rights.may_read() || !revocation::is_sure(self) {
             (report.busiest_keys, report.contended_sets) = Default::default();
             report.load.iter_mut().for_each(|load| load.procedures.clear());
             for note in &mut report.notes {

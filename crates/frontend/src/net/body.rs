@@ -19,6 +19,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use http_body::{Frame, SizeHint};
+use http_body_util::{BodyExt, StreamBody};
 use lockstep_api::MAX_MESSAGE_BYTES;
 
 use crate::{
@@ -97,6 +98,30 @@ pub async fn receive(body: &mut Chunks, account: &Arc<PoolAccount>) -> Result<By
         buffer.bytes.extend_from_slice(&chunk);
     }
     Ok(buffer.finish())
+}
+
+/// Takes in the whole of another node's response, with its trailers. One that lay unread would hold up every other on the
+/// connection to that node, and one that broke off would already have been called a success.
+pub async fn receive_response(
+    mut body: tonic::body::Body,
+    account: &Arc<PoolAccount>,
+) -> Result<Body, Unreceived> {
+    if body.is_end_stream() {
+        return Ok(Body::empty());
+    }
+    let (mut frames, mut length) = (Vec::<Result<_, axum::Error>>::new(), 0);
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|status| Unreceived::Broken(axum::Error::new(status)))?;
+        frames.push(Ok(match frame.into_data() {
+            Ok(data) => {
+                length += data.len();
+                let room = account.reserve(Purpose::of(length), data.len());
+                Frame::data(budget::attach(data.to_vec(), room.ok_or(Unreceived::NoRoom)?))
+            }
+            Err(trailers) => trailers,
+        }));
+    }
+    Ok(Body::new(StreamBody::new(stream::iter(frames))))
 }
 
 /// A body that fails if it has not all arrived in time.

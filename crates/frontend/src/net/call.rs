@@ -6,17 +6,20 @@
 //! its body must be discarded. Its connection has paid for a few such calls. Further ones need room,
 //! and the connection is closed if there is none.
 //!
+//! This is the node's one door. It checks whom a call is for, its token, its attempt, its spelling, its lateness and its
+//! history mark, for every route and as far as its [`Subject`] says. No route checks those for itself.
+//!
 //! Invariant: no call holds memory for which room has not been found.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use axum::{
     body::{Body, HttpBody},
-    http::{HeaderValue, Request, Version, header, request::Parts},
+    http::{HeaderValue, Request, StatusCode, Version, header, request::Parts},
     response::Response,
 };
 use bytes::Bytes;
-use lockstep_api::{Addressee, METERED_HEADER, NODE_HEADER};
+use lockstep_api::{ATTEMPT_HEADER, Addressee, METERED_HEADER, NODE_HEADER};
 use lockstep_model::NodeId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
@@ -26,15 +29,18 @@ use crate::{
     access::{
         guard::{self, Denial, Errand},
         headers, revocation, spelling,
+        subject::{self, EXECUTE, GET_STATUS, Subject},
     },
     codec::quoting,
     net::{
         body::{self, Chunks, Unreceived},
         connection::{Connection, Site},
         forwarding::{self, FORWARDED_BYTES},
+        framing,
         http2::{SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES},
         inlet::InletHandle,
     },
+    relay::history,
     services::http,
     shares::{
         budget::{self, LARGE_BYTES, PoolAccount, Purpose, Reservation, SMALL_BYTES},
@@ -53,13 +59,12 @@ const PREPAID_HEADER_BYTES: usize = 4 << 10;
 const UNSENT_BYTES: usize = 2 * SEND_BUFFER_BYTES;
 /// A stream may stop reading, and its receive window then fills. It may also have one message that
 /// is not large on the way in, and unsent answers on the way out.
-const STREAM_BYTES: usize = STREAM_WINDOW_BYTES + LARGE_BYTES + UNSENT_BYTES;
+pub const STREAM_BYTES: usize = STREAM_WINDOW_BYTES + LARGE_BYTES + UNSENT_BYTES;
 
 /// What a call holds until its response has been sent, and its body received or discarded.
 pub struct Call {
     connection: Arc<Connection>,
     is_stream: bool,
-    is_http1: bool,
     /// Pays for the body and the response.
     account: Arc<PoolAccount>,
     /// `None` only if the connection is being closed.
@@ -137,6 +142,7 @@ pub fn start(
 ) -> impl Future<Output = Response> + Send + use<> {
     let (mut head, body) = request.into_parts();
     let frontend = &connection.site.frontend;
+    let is_grpc = subject::speaks_grpc(&head);
     let was_stranger = connection.is_stranger();
     let mut client = None;
     let wanted = head.headers.get(NODE_HEADER).map(|it| Addressee::parse(it.as_bytes()));
@@ -144,17 +150,23 @@ pub fn start(
     // Any node of the cluster may forward a call.
     let wanted =
         wanted.map(|it| if target.is_some() { Addressee::new(&it.cluster, "") } else { it });
-    let (identity, addressed) = wanted.map(|it| frontend.answer_to(&it, head.uri.path())).unzip();
+    let (identity, addressed) = wanted.map(|it| frontend.answer_to(&it, &head)).unzip();
+    let (is_misdirected, mut attempt) = (matches!(addressed, Some(Err(_))), None);
     let admitted = addressed.transpose().and_then(|_| guard::admit(frontend, &head, encrypted));
     let verdict = admitted.and_then(|grant| match grant {
         Some(grant) => {
-            let seen = crate::relay::history::seen_by(&head.headers);
-            admit(
-                &connection,
-                client.insert(connection.client(grant, seen)),
-                &mut head,
-                target.is_some(),
-            )
+            let client = client.insert(connection.client(grant));
+            if !is_stream(head.uri.path()) && target.is_none() {
+                attempt = client
+                    .tenancy
+                    .attempts
+                    .take_from(&head.headers)
+                    .inspect_err(|_| _ = connection.settle(&client.tenancy))?;
+            }
+            admit(&connection, client, &mut head, target.is_some())
+        }
+        None if target.is_some() => {
+            Err(Denial::unauthenticated("only a call with a token is forwarded"))
         }
         None => admit_without_token(&connection, &head),
     });
@@ -172,33 +184,80 @@ pub fn start(
             (Some(payment), Ok(head))
         }
         Err(denial) => {
-            let refusal = match target {
-                Some(_) => forwarding::refusal(frontend, &denial.message),
-                None => denial.reply_to(&head),
-            };
+            let refusal = deny(&connection.site, &head, target, denial);
             (pay_for_refusal(&connection, &tenancy), Err(refusal))
         }
     };
     let must_move = was_stranger && connection.has_own_worker();
-    let call =
-        Arc::new(Call { connection, is_stream, is_http1, account, _payment, _tenancy: tenancy });
+    let call = Arc::new(Call { connection, is_stream, account, _payment, _tenancy: tenancy });
     async move {
         if must_move {
             // HTTP/1 runs a call inside its connection, which can move only between two turns.
             tokio::task::yield_now().await;
         }
         // Boxed, because a task keeps the size of its largest state even if the call is refused.
-        let mut response = match verdict {
+        let response = match verdict {
             Ok(head) => Box::pin(call.route(head, body, target)).await,
             Err(refusal) => call.refuse(refusal, call.chunks(body)),
         };
+        let response = subject::in_callers_protocol(response, is_grpc);
+        let is_leaving = is_misdirected
+            || response.status() == StatusCode::MISDIRECTED_REQUEST
+            || call.connection.site.frontend.is_stopping.load(Relaxed);
+        let mut response = hold(response, &call.account, call.clone());
+        if is_http1 && is_leaving {
+            // A balancer that works on connections can only move the next one.
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
         if let Some(identity) = identity {
             // A forwarded response has named its sender already.
             let identity = identity.to_string().try_into().expect("it is printable");
             response.headers_mut().entry(NODE_HEADER).or_insert(identity);
         }
-        call.send(response)
+        if let Some(attempt) = attempt {
+            response.headers_mut().insert(ATTEMPT_HEADER, attempt);
+        }
+        quoting::shorten_status(response.headers_mut());
+        // A page from elsewhere could otherwise frame the console, and have its buttons clicked.
+        response.headers_mut().insert(header::X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
+        response
     }
+}
+
+fn deny(site: &Site, head: &Parts, target: Option<NodeId>, denial: Denial) -> Response {
+    match target {
+        Some(_) => forwarding::refusal(&site.frontend, head, denial).reply_to(head),
+        None => denial.reply_to(head),
+    }
+}
+
+/// A transaction gets an answer even so. That has no mark, which the caller would take in place of its own.
+pub fn deny_for_history(head: &Parts, denial: Denial) -> Response {
+    if head.uri.path() != EXECUTE || !subject::speaks_grpc(head) {
+        return denial.reply_to(head);
+    }
+    framing::respond(futures::stream::iter([Ok(framing::frame(&denial.into_answer()).into())]))
+}
+
+/// What a call holds beside its body and its response.
+pub fn own_bytes(head: &Parts) -> usize {
+    CALL_BYTES + header_bytes(head)
+}
+
+/// Reserves room for the response, which keeps that and `held` until it has been sent. If there is no room, the caller
+/// learns only that its request may have run. A response of unknown length is a stream, whose messages are charged one by
+/// one.
+pub fn hold(
+    mut response: Response,
+    account: &Arc<PoolAccount>,
+    held: impl Send + Sync + 'static,
+) -> Response {
+    let length = response.body().size_hint().exact().unwrap_or(0) as usize;
+    let reservation = reserve_response(account, length);
+    if reservation.is_none() {
+        response = http::unknown();
+    }
+    response.map(|body| body::holding(body, Arc::new((held, reservation))))
 }
 
 fn admit(
@@ -207,9 +266,13 @@ fn admit(
     head: &mut Parts,
     is_forwarded: bool,
 ) -> Result<Payment, Denial> {
-    let (site, errand) = (&connection.site, guard::errand(head, client.is_admin()));
+    let site = &connection.site;
     let is_settled = connection.settle(&client.tenancy);
-    let is_authorised = guard::authorize(&site.frontend, &client.grant, head);
+    let (errand, is_authorised) = match guard::authorize(&site.frontend, &client.grant, head) {
+        // The node that it is for judges that.
+        Err(_) if is_forwarded => (Errand::Ordinary, Ok(())),
+        verdict => (guard::errand(head, client.is_admin()), verdict),
+    };
     // The other errands are served on a stranger's connection too, for as long as that lasts.
     let is_turned_away = !is_settled && (errand == Errand::Ordinary || is_authorised.is_err());
     if is_turned_away || !is_settled && !client.is_admin() {
@@ -217,16 +280,15 @@ fn admit(
     } else if !is_settled {
         connection.note_administrator();
     }
-    if !is_stream(head.uri.path()) && !is_forwarded {
-        client.tenancy.attempts.take_from(&head.headers)?;
-    }
     if is_turned_away {
         return Err(no_room(site));
     }
     is_authorised?;
     spelling::check(head)?;
     headers::check(head)?;
-    let mut bytes = CALL_BYTES + header_bytes(head) + usize::from(is_forwarded) * FORWARDED_BYTES;
+    subject::check_lateness(head, &client.backlog, is_forwarded)?;
+    let mut bytes = own_bytes(head)
+        + usize::from(is_forwarded && !forwarding::is_brief(head)) * FORWARDED_BYTES;
     if is_stream(head.uri.path()) {
         let memory = &client.tenancy.memory;
         let is_crowded = memory.held() > memory.quota() / METERED_FROM_DIVISOR;
@@ -309,7 +371,12 @@ impl Call {
         (!body.is_end_stream()).then(|| Chunks::within(self.connection.site.limits.body_time, body))
     }
 
-    async fn route(self: &Arc<Self>, head: Parts, body: Body, target: Option<NodeId>) -> Response {
+    async fn route(
+        self: &Arc<Self>,
+        mut head: Parts,
+        body: Body,
+        target: Option<NodeId>,
+    ) -> Response {
         let site = &self.connection.site;
         let body = match Kind::of(head.uri.path()) {
             Kind::Stream { is_endless: true } => body,
@@ -325,13 +392,16 @@ impl Call {
                         Err(denial) => return denial.reply_to(&head),
                     },
                     Err(why) => {
-                        return self.refuse(self.explain(why).reply_to(&head), Some(chunks));
+                        return self
+                            .refuse(deny(site, &head, target, self.explain(why)), Some(chunks));
                     }
                 },
             },
         };
         if let Some(target) = target {
-            let forwarded = self.connection.onward.forward(&site.frontend, target, head, body);
+            let onward =
+                if forwarding::is_brief(&head) { &site.onward } else { &self.connection.onward };
+            let forwarded = onward.forward(&site.frontend, target, head, body);
             return Box::pin(forwarded).await;
         }
         // A gRPC call is checked again where its message is received.
@@ -341,8 +411,37 @@ impl Call {
         {
             return denial.reply_to(&head);
         }
-        let Ok(response) = site.router.clone().oneshot(Request::from_parts(head, body)).await;
+        let checked = match self.check_history(&mut head).await {
+            Ok(checked) => checked,
+            Err(denial) => return deny_for_history(&head, denial),
+        };
+        // The route takes the head, and a denial needs only to know the protocol.
+        let is_grpc = subject::speaks_grpc(&head);
+        let follows_history = Subject::of(&head).follows_history();
+        let Ok(mut response) = site.router.clone().oneshot(Request::from_parts(head, body)).await;
+        if follows_history && !history::has_grpc_error(&response) {
+            match site.frontend.history.mark_since(checked) {
+                Ok(mark) => history::tell(&mut response, mark),
+                Err(denial) => return denial.reply(is_grpc),
+            }
+        }
         response
+    }
+
+    /// Tells the route what the caller has seen. Gives the moment of the check, if the call presents a mark.
+    async fn check_history(&self, head: &mut Parts) -> Result<Option<history::Branchings>, Denial> {
+        let frontend = &self.connection.site.frontend;
+        // A status is how a client asks whether its history holds.
+        let is_question = head.uri.path() == GET_STATUS && frontend.is_sequencer();
+        if !is_question && !Subject::of(head).follows_history() {
+            return Ok(None);
+        }
+        let Some(mark) = history::presented(&head.headers)? else { return Ok(None) };
+        let checked = Some(frontend.check_history(mark).await?);
+        if let Some(client) = head.extensions.get_mut::<Client>() {
+            (client.seen, client.checked) = (mark.epoch, checked);
+        }
+        Ok(checked)
     }
 
     fn explain(&self, unreceived: Unreceived) -> Denial {
@@ -362,24 +461,6 @@ impl Call {
             });
         }
         refusal
-    }
-
-    /// Reserves room for the response. If there is none, the caller learns only that its request may
-    /// have run. A response of unknown length is gRPC, whose messages are charged one by one.
-    fn send(self: Arc<Self>, mut response: Response) -> Response {
-        let length = response.body().size_hint().exact().unwrap_or(0) as usize;
-        let reservation = reserve_response(&self.account, length);
-        if reservation.is_none() {
-            response = http::unknown();
-        }
-        if self.is_http1 && self.connection.site.frontend.is_stopping.load(Relaxed) {
-            // A balancer that works on connections can only move the next one.
-            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-        }
-        quoting::shorten_status(response.headers_mut());
-        // A page from elsewhere could otherwise frame the console, and have its buttons clicked.
-        response.headers_mut().insert(header::X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
-        response.map(|body| body::holding(body, Arc::new((self, reservation))))
     }
 }
 

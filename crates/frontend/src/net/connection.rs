@@ -114,6 +114,7 @@ pub struct Site {
     pub limits: Limits,
     pub workers: Workers,
     pub balancers: Balancers,
+    pub onward: Onward,
 }
 
 pub struct Connection {
@@ -158,7 +159,7 @@ impl Connection {
             site,
             backlog,
             flow: Arc::default(),
-            onward: Onward::default(),
+            onward: Onward::of_connection(),
             inlets: Inlets::default(),
             source,
             home: OnceLock::new(),
@@ -225,7 +226,7 @@ impl Connection {
     }
 
     /// A proxy may send several tokens' calls on one connection. Each call is charged to its own.
-    pub(crate) fn client(&self, grant: Arc<Grant>, seen: lockstep_model::Epoch) -> Client {
+    pub(crate) fn client(&self, grant: Arc<Grant>) -> Client {
         let tenancy = match self.home.get() {
             Some(home) if home.tenancy.tenant == Some(grant.tenant) => home.tenancy.clone(),
             _ => self.site.frontend.tenants.of(grant.tenant),
@@ -235,7 +236,7 @@ impl Connection {
             grants.push(grant.clone());
         }
         let (account, backlog) = (tenancy.memory.clone(), self.backlog.clone());
-        Client { grant, account, tenancy, backlog, seen }
+        Client { grant, account, tenancy, backlog, seen: Default::default(), checked: None }
     }
 
     /// Makes a stranger this tenant's connection. Returns false if the tenant has no room for it.

@@ -20,7 +20,10 @@ use tokio::{
 
 use crate::{
     Command, Frontend,
-    net::connection::{Connection, Limits, Site},
+    net::{
+        connection::{Connection, Limits, Site},
+        forwarding::Onward,
+    },
     relay::backlog::{Backlog, Watched},
     services::{grpc, http, recovery, standard, tokens},
     shares::workers::Workers,
@@ -70,6 +73,7 @@ impl Server {
             limits,
             workers,
             balancers: Default::default(),
+            onward: Onward::of_node(),
         });
 
         let server = Server { site: site.clone(), first_worker: first_worker.clone() };

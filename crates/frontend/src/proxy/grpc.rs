@@ -20,14 +20,16 @@ use prost::Message;
 use tokio::sync::mpsc;
 use tonic::Status;
 
-use super::{Proxy, caller::Caller, door};
+use super::{
+    Proxy,
+    caller::{Caller, Held},
+    door,
+};
 use crate::{
     codec::wire,
     net::framing::{self, Messages},
-    services::{
-        http::Runner,
-        pipeline::{MESSAGE_BYTES, WINDOW_REQUESTS},
-    },
+    relay::backlog::Watched,
+    services::pipeline::{MESSAGE_BYTES, WINDOW_REQUESTS},
     shares::budget::LARGE_BYTES,
 };
 
@@ -43,42 +45,36 @@ pub fn routes() -> Router<Arc<Proxy>> {
         .route(&format!("/{SERVICE_NAME}/Describe"), post(describe))
 }
 
-fn reply(message: &impl Message) -> Response {
-    framing::respond(stream::iter([Ok(framing::frame(message).into())]))
+fn reply(proxy: &Proxy, message: &impl Message) -> Response {
+    framing::respond(stream::iter([Ok(framing::encode(message, &proxy.memory))]))
 }
 
 async fn describe(State(proxy): Shared, call: Parts, body: Body) -> Response {
     match Messages::single(body.into_data_stream(), proxy.memory.clone()).await {
-        Ok(_) => reply(&door::describe(&proxy, &call)),
+        Ok(_) => reply(&proxy, &door::describe(&proxy, &call)),
         Err(unreceived) => Status::from(unreceived).into_http(),
     }
 }
 
-async fn execute(State(proxy): Shared, call: Parts, body: Body) -> Response {
+async fn execute(State(proxy): Shared, caller: Caller, body: Body) -> Response {
     let request = match Messages::single(body.into_data_stream(), proxy.memory.clone()).await {
         Ok(encoded) => wire::request(encoded),
         Err(unreceived) => return Status::from(unreceived).into_http(),
     };
-    let answer = match (Caller::checked(proxy.clone(), &call.headers).await, request) {
-        // With no mark, which the caller would take in place of its own.
-        (Err(denial), _) => return reply(&denial.into_answer()),
-        (Ok(_), Err(refusal)) => *refusal,
-        (Ok(caller), Ok(request)) => caller.execute(request).await,
+    let (answer, _held) = match request {
+        Ok(request) => caller.execute_held(request).await,
+        Err(refusal) => (*refusal, None),
     };
     let (log_time_ms, history) =
         (proxy.client.log_time_ms().unwrap_or(0), proxy.client.history_mark());
-    reply(&api::Answer { log_time_ms, history, ..answer })
+    reply(&proxy, &api::Answer { log_time_ms, history, ..answer })
 }
 
-async fn pipeline(State(proxy): Shared, call: Parts, body: Body) -> Response {
-    let caller = match Caller::checked(proxy.clone(), &call.headers).await {
-        Ok(caller) => caller,
-        Err(denial) => return Status::from(denial).into_http(),
-    };
+async fn pipeline(State(proxy): Shared, caller: Caller, body: Body) -> Response {
     let (reports, answers) = mpsc::unbounded_channel();
     let mut pipeline = Pipeline {
         input: Some(Messages::of_pipeline(
-            body.into_data_stream(),
+            Watched::new(body.into_data_stream(), caller.backlog.clone()),
             proxy.memory.clone(),
             LARGE_BYTES,
         )),
@@ -97,14 +93,14 @@ async fn pipeline(State(proxy): Shared, call: Parts, body: Body) -> Response {
 struct Pipeline {
     caller: Caller,
     /// Until the caller has finished sending.
-    input: Option<Messages<BodyDataStream>>,
+    input: Option<Messages<Watched<BodyDataStream>>>,
     stopped: BoxFuture<'static, ()>,
     /// The rest of the `Requests` message in hand.
     undecoded: Bytes,
     /// What ended the input. It ends the stream once everything before it is answered.
     failure: Option<Status>,
-    reports: mpsc::UnboundedSender<api::Answer>,
-    answers: mpsc::UnboundedReceiver<api::Answer>,
+    reports: mpsc::UnboundedSender<Held>,
+    answers: mpsc::UnboundedReceiver<Held>,
     in_flight: usize,
 }
 
@@ -114,8 +110,9 @@ impl Pipeline {
             (self.input, self.failure) = (None, Some(Status::unavailable("the proxy is stopping")));
         }
         for _ in 0..TURN_REQUESTS {
-            let Some(input) = self.input.as_mut().filter(|_| self.in_flight < WINDOW_REQUESTS)
-            else {
+            // Refusals reserve nothing, so only a few may wait.
+            let has_room = self.in_flight < WINDOW_REQUESTS && self.answers.len() < TURN_REQUESTS;
+            let Some(input) = self.input.as_mut().filter(|_| has_room) else {
                 return;
             };
             match wire::poll_request(input, &mut self.undecoded, context) {
@@ -126,7 +123,7 @@ impl Pipeline {
                     let report = move |answer| drop(reports.send(answer));
                     match wire::request(encoded) {
                         Ok(request) => self.caller.submit(request, report),
-                        Err(refusal) => report(*refusal),
+                        Err(refusal) => report((*refusal, None)),
                     }
                 }
                 Poll::Ready(end) => (self.input, self.failure) = (None, end.err()),
@@ -141,16 +138,16 @@ impl Pipeline {
             return Poll::Ready(self.failure.take().map(Err));
         }
         let mut next = ready!(self.answers.poll_recv(context));
-        let client = &self.caller.proxy.client;
+        let Proxy { client, memory, .. } = &*self.caller.proxy;
         let (log_time_ms, mut answers, mut bytes) =
             (client.log_time_ms().unwrap_or(0), Vec::new(), 0);
-        while let Some(answer) = next {
+        while let Some((answer, _held)) = next {
             bytes += answer.encoded_len();
             answers.push(api::Answer { log_time_ms, ..answer });
             next = (bytes < MESSAGE_BYTES).then(|| self.answers.try_recv().ok()).flatten();
         }
         self.in_flight -= answers.len();
         let message = api::Answers { answers, history: client.history_mark() };
-        Poll::Ready(Some(Ok(framing::frame(&message).into())))
+        Poll::Ready(Some(Ok(framing::encode(&message, memory))))
     }
 }

@@ -6,22 +6,27 @@
 //! Invariants:
 //! - The proxy stores nothing. A caller's id goes on unchanged, so killing the proxy only makes answers unknown.
 //! - Its token serves no other machine (`door.rs`), no other user (`users.rs`) and no web page.
+//! - Whatever a caller makes it hold is reserved from one account, and a shortage is `overloaded`.
 
 mod caller;
 mod door;
 mod grpc;
+mod onward;
+mod places;
 mod users;
 
 use std::{
     future::poll_fn,
     io,
     pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-use axum::{Router, body::Body, http::Request};
-use lockstep_client::Client;
+use axum::{body::Body, http::Request};
+use door::Link;
+use lockstep_client::{Client, WatchHub};
+use places::Places;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
@@ -31,19 +36,28 @@ use tower::BoxError;
 pub use users::Users;
 
 use crate::{
+    access::attempts::Attempts,
     net::{
+        call,
         connection::Limits,
         http1, http2,
-        inlet::Inlet,
+        inlet::{Inlet, Inlets},
         serve::ACCEPT_RETRY,
         socket::{Flow, Socket},
     },
     relay::backlog::{Backlog, Watched},
     shares::budget::{Pool, PoolAccount},
+    watch::relay::share_of,
 };
 
-/// For bodies and for requests in flight. Its one account may use three fifths.
+/// Its one account may use three fifths.
 const POOL_BYTES: usize = 1 << 30;
+/// Unread updates leave the rest to answers.
+const WATCH_BYTES: usize = POOL_BYTES / 4;
+/// As on a node.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a connection that has no place may take to make its call, and to read the refusal.
+const REFUSING_TIME: Duration = Duration::from_secs(2);
 /// A little more than a request's default timeout.
 const DRAIN_TIME: Duration = Duration::from_secs(11);
 
@@ -51,13 +65,20 @@ pub struct Proxy {
     client: Client,
     users: Users,
     memory: Arc<PoolAccount>,
+    watch_hub: Arc<WatchHub>,
+    /// Those of HTTP calls.
+    attempts: Attempts,
+    /// The last of its callers' identities that the cluster has answered to, each with the proxy's own at the time.
+    known_identities: Mutex<Vec<(String, String)>>,
     is_stopping: watch::Sender<bool>,
 }
 
 impl Proxy {
     pub fn new(client: Client, users: Users) -> Proxy {
         let memory = Pool::new(POOL_BYTES).open_account();
-        Proxy { client, users, memory, is_stopping: watch::Sender::new(false) }
+        let watch_hub = client.watch_hub(share_of(&memory, WATCH_BYTES));
+        let (attempts, known_identities, is_stopping) = Default::default();
+        Proxy { client, users, memory, watch_hub, attempts, known_identities, is_stopping }
     }
 
     /// Fails unless all the addresses of `HOST:PORT` are of the loopback.
@@ -76,12 +97,17 @@ impl Proxy {
     pub async fn serve(self, listener: TcpListener, stop: impl Future<Output = ()>) {
         let (proxy, mut connections, mut stop) = (Arc::new(self), JoinSet::new(), pin!(stop));
         let router = door::routes(proxy.clone());
+        let places = Places::new(proxy.client.cluster().nodes.len(), proxy.memory.clone());
+        let mut listener = Watched::new(listener, Backlog::new(Instant::now(), LOOK_INTERVAL));
         loop {
             tokio::select! {
                 () = &mut stop => break,
                 Some(_) = connections.join_next() => {}
-                accepted = listener.accept() => match accepted {
-                    Ok((stream, _)) => _ = connections.spawn(proxy.clone().converse(stream, router.clone())),
+                (file, accepted) = async { (places.file().await, listener.accept().await) } => match accepted {
+                    Ok((stream, backlog)) => {
+                        let link = Link::new(proxy.clone(), router.clone(), &stream, backlog, places.take());
+                        connections.spawn(async move { (converse(link, stream).await, drop(file)) });
+                    }
                     Err(error) => {
                         tracing::warn!("cannot accept a caller: {error}");
                         tokio::time::sleep(ACCEPT_RETRY).await;
@@ -98,48 +124,40 @@ impl Proxy {
         let mut is_stopping = self.is_stopping.subscribe();
         async move { drop(is_stopping.wait_for(|it| *it).await) }
     }
+}
 
-    async fn converse(self: Arc<Self>, stream: TcpStream, router: Router) -> Result<(), BoxError> {
-        stream.set_nodelay(true)?;
-        let objection = self.objection_to(&stream);
-        let start = |request: Request<Body>| {
-            door::enter(self.clone(), router.clone(), objection.clone(), request)
-        };
-        let (flow, backlog) = (Arc::<Flow>::default(), Backlog::new(Instant::now(), DRAIN_TIME));
-        let mut socket = Socket::new(Watched::new(stream, backlog), |tcp| tcp, &flow);
+async fn converse(link: Arc<Link>, stream: TcpStream) -> Result<(), BoxError> {
+    stream.set_nodelay(true)?;
+    let (flow, inlets, proxy) = (Arc::<Flow>::default(), Inlets::default(), &link.proxy);
+    let mut socket = Socket::new(Watched::new(stream, link.backlog.clone()), |tcp| tcp, &flow);
+    let mut serving = pin!(async {
         let is_http2 = tokio::select! {
             is_http2 = socket.speaks_http2() => is_http2?,
-            () = self.stopped() => return Ok(()),
+            () = proxy.stopped() => return Ok(()),
         };
-        let mut serving = pin!(async {
-            if is_http2 {
-                let start = |request: Request<Inlet>, reply| {
-                    tokio::spawn(http2::respond(start(request.map(Body::new)), reply));
+        if is_http2 {
+            let start = |request: Request<Inlet>, reply| {
+                let request = match call::is_stream(request.uri().path()) {
+                    true => inlets.open(request),
+                    false => request.map(Body::new),
                 };
-                return Ok(http2::serve(socket, &flow, self.stopped(), start).await?);
-            }
-            let header_time = Limits::default().header_time;
-            Ok(http1::serve(socket, &flow, header_time, self.stopped(), start).await?)
-        });
-        poll_fn(|context| {
-            flow.read_in_turn_bytes.store(0, Relaxed);
-            serving.as_mut().poll(context)
-        })
-        .await
-    }
-
-    /// Why no call on this connection is served. A proxy without a token has nothing that a local user lacks.
-    fn objection_to(&self, stream: &TcpStream) -> Option<Arc<str>> {
-        let check = || {
-            let (near, far) = (stream.local_addr()?, stream.peer_addr()?);
-            if !far.ip().is_loopback() {
-                return Err(io::Error::other("the proxy serves only its own machine"));
-            }
-            self.client
-                .credentials()
-                .authorization()
-                .map_or(Ok(()), |_| self.users.check(near, far))
-        };
-        check().err().map(|error| error.to_string().into())
+                tokio::spawn(http2::respond(door::enter(link.clone(), request), reply));
+            };
+            return Ok(http2::serve(socket, &flow, proxy.stopped(), start).await?);
+        }
+        let (header_time, start) =
+            (Limits::default().header_time, |it| door::enter(link.clone(), it));
+        Ok(http1::serve(socket, &flow, header_time, proxy.stopped(), start).await?)
+    });
+    let turns = poll_fn(|context| {
+        if flow.read_in_turn_bytes.swap(0, Relaxed) > 0 {
+            inlets.gather();
+        }
+        serving.as_mut().poll(context)
+    });
+    if link.is_turned_away() {
+        tokio::time::timeout(REFUSING_TIME, turns).await?
+    } else {
+        turns.await
     }
 }

@@ -8,6 +8,7 @@ use std::{
     net::{IpAddr, SocketAddr},
 };
 
+use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 
 const AF_NETLINK: i32 = 16;
@@ -30,9 +31,14 @@ pub enum Users {
 
 impl Users {
     /// `near` and `far` are the two ends of an accepted connection.
+    /// `OutOfMemory` means that the question itself found no room.
     pub(super) fn check(&self, near: SocketAddr, far: SocketAddr) -> io::Result<()> {
         let Users::These(allowed) = self else { return Ok(()) };
         let user = owner(far, near).map_err(|error| {
+            let shortages = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS];
+            if Errno::from_io_error(&error).is_some_and(|it| shortages.contains(&it)) {
+                return io::ErrorKind::OutOfMemory.into();
+            }
             io::Error::other(format!(
                 "the proxy cannot tell which user calls ({error}). If all on this machine may use its token, \
                  start it with `--allow-user any`"

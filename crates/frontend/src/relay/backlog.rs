@@ -25,6 +25,11 @@ use tokio::{
     time::{Interval, MissedTickBehavior, interval},
 };
 
+use crate::access::guard::Denial;
+
+/// A listener, a connection and a stream may each overstate a wait by two looks.
+const MAX_IDLE_LOOKS: u32 = 6;
+
 pub struct Backlog {
     since: Mutex<Instant>,
     /// How often the source is looked at while it is idle.
@@ -46,6 +51,20 @@ impl Backlog {
     /// Nothing that has just been read came before this.
     pub fn since(&self) -> Instant {
         *self.since.lock().unwrap()
+    }
+
+    /// For a call that has just been read. It stays as it is, whatever the source does next.
+    pub fn as_of_now(&self) -> Arc<Backlog> {
+        Backlog::new(self.since(), self.look_interval)
+    }
+
+    /// Fails if what has just been read may have lain unread for longer than its caller waits.
+    pub fn check(&self, timeout: Duration) -> Result<(), Denial> {
+        if self.since().elapsed() < timeout + MAX_IDLE_LOOKS * self.look_interval {
+            return Ok(());
+        }
+        let message = "the call lay unread for longer than its timeout, and has not run".into();
+        Err(Denial { code: "late", message, ..Denial::waiting("") })
     }
 }
 

@@ -7,7 +7,8 @@
 //! ahead of it is lost.
 //!
 //! A mark is checked when its call begins. Its caller may then get a greater one elsewhere, which is lost while the call
-//! lasts. So no call gives a mark of a branch that has begun since it was checked, and a pipeline then ends.
+//! lasts. So no call gives a mark of a branch that has begun since it was checked. Nor does it give an answer without a
+//! mark, whose loss would go unnoticed: a stream then ends, and a single call is *unknown*.
 //!
 //! Only the call that presents a lost mark is refused. Otherwise any token could stop the cluster.
 
@@ -19,7 +20,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::http::{HeaderMap, StatusCode};
+use axum::{
+    http::{HeaderMap, StatusCode},
+    response::Response,
+};
 use lockstep_api::HISTORY_HEADER;
 use lockstep_model::{
     Config, Epoch, Genesis,
@@ -107,16 +111,18 @@ impl History {
     }
 
     /// The mark for a call that was checked then, unless a branch has begun since.
-    pub(crate) fn mark_since(&self, checked: Option<Branchings>) -> Option<String> {
-        Some(self.mark()).filter(|_| checked.is_none_or(|it| it == self.branchings()))
+    pub(crate) fn mark_since(&self, checked: Option<Branchings>) -> Result<String, Denial> {
+        let mark = self.mark();
+        self.check_unbranched(checked).map(|()| mark)
     }
 
-    /// The mark for the reply to a call that was not checked. Empty if it could replace one that is lost.
-    pub(crate) fn mark_for(&self, call: &HeaderMap) -> String {
-        let checked = self.branchings();
-        let holds = |mark| matches!(self.judge(mark), Verdict::Fits | Verdict::Forgotten);
-        let may_replace = presented(call).is_ok_and(|it| it.is_none_or(holds));
-        self.mark_since(Some(checked)).filter(|_| may_replace).unwrap_or_default()
+    pub(crate) fn check_unbranched(&self, checked: Option<Branchings>) -> Result<(), Denial> {
+        if checked.is_none_or(|it| it == self.branchings()) {
+            return Ok(());
+        }
+        let message =
+            "the history may have gone back during this call: make it again with your history mark";
+        Err(Denial::unknown("no_answer", message.into()))
     }
 
     pub(crate) fn mark_at(&self, epoch: Epoch) -> Option<Mark> {
@@ -138,7 +144,7 @@ impl History {
     }
 
     /// Whether the history has the mark, or will once its newest branch has got that far.
-    fn leads_to(&self, mark: Mark) -> bool {
+    pub(crate) fn leads_to(&self, mark: Mark) -> bool {
         let fits = |lineage: &Lineage, head: Epoch| lineage.judge(mark, head.max(mark.epoch));
         self.read(fits) == Some(Verdict::Fits)
     }
@@ -186,11 +192,6 @@ impl HistoryPublisher<'_> {
     }
 }
 
-/// The newest epoch that a caller says that it has seen.
-pub fn seen_by(headers: &HeaderMap) -> Epoch {
-    presented(headers).ok().flatten().map_or(Epoch(0), |mark| mark.epoch)
-}
-
 /// The mark that a call presents, if any.
 pub fn presented(headers: &HeaderMap) -> Result<Option<Mark>, Denial> {
     let invalid = |why: &dyn std::fmt::Display| {
@@ -207,6 +208,18 @@ pub fn presented(headers: &HeaderMap) -> Result<Option<Mark>, Denial> {
     }
 }
 
+/// Such a response gets no mark, since there the header says that the history has changed.
+pub fn has_grpc_error(response: &Response) -> bool {
+    response.headers().contains_key(tonic::Status::GRPC_STATUS)
+}
+
+/// Gives the caller a mark, unless that is empty.
+pub fn tell(response: &mut Response, mark: String) {
+    if !mark.is_empty() {
+        response.headers_mut().insert(HISTORY_HEADER, mark.try_into().expect("it is plain text"));
+    }
+}
+
 impl Frontend {
     /// Empty unless this is a sequencer that knows the present time.
     pub(crate) fn present_mark(&self) -> String {
@@ -216,23 +229,23 @@ impl Frontend {
             .unwrap_or_default()
     }
 
-    /// Lets a call go on, unless it presents a mark that this sequencer's history does not have. If it presents
-    /// one, gives the moment for [`History::mark_since`].
-    pub(crate) async fn check_history(
-        &self,
-        headers: &HeaderMap,
-    ) -> Result<Option<Branchings>, Denial> {
-        let Some(mark) = presented(headers)? else { return Ok(None) };
-        let checked = self.history.branchings();
-        if self.is_sequencer() {
-            self.check_mark(mark).await?;
-        } else if !self.history.leads_to(mark) {
-            // Only a sequencer can tell whether the history has gone back.
-            return Err(Denial::waiting(
-                "this replica lacks the history that this client has seen",
-            ));
+    /// Lets a call go on, unless it presents a mark that this node's history does not have. Gives the moment for
+    /// [`History::mark_since`].
+    pub(crate) async fn check_history(&self, mark: Mark) -> Result<Branchings, Denial> {
+        loop {
+            let checked = self.history.branchings();
+            if self.is_sequencer() {
+                self.check_mark(mark).await?;
+            } else if !self.history.leads_to(mark) {
+                // Only a sequencer can tell whether the history has gone back.
+                return Err(Denial::waiting(
+                    "this replica lacks the history that this client has seen",
+                ));
+            }
+            if checked == self.history.branchings() {
+                return Ok(checked);
+            }
         }
-        Ok(Some(checked))
     }
 
     /// Gives [`Verdict::Fits`] or [`Verdict::Forgotten`].

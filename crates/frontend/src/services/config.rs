@@ -14,7 +14,6 @@ use std::{
 use axum::{
     Extension, Router,
     extract::{Request, State},
-    http::HeaderMap,
     response::Response,
     routing::post,
 };
@@ -53,10 +52,9 @@ async fn call(
     State(frontend): State<Arc<Frontend>>,
     Extension(client): Extension<Client>,
     grpc::Method(method): grpc::Method,
-    headers: HeaderMap,
     request: Request,
 ) -> Response {
-    let (frontend, client, headers) = (&frontend, &client, &headers);
+    let (frontend, client) = (&frontend, &client);
     match method.as_str() {
         "Get" => {
             let get = |encoded| async move {
@@ -94,7 +92,10 @@ async fn call(
                 };
                 tokens::check_in_catalog(frontend, client).await?;
                 let changed = change(frontend, client.grant.tenant, if_version, edit).await?;
-                Ok(api::ChangedConfig { history: frontend.history.mark_for(headers), ..changed })
+                Ok(api::ChangedConfig {
+                    history: frontend.history.mark_since(client.checked)?,
+                    ..changed
+                })
             };
             grpc::unary(request, change).await
         }

@@ -57,11 +57,6 @@ async fn call(
     request: Request,
 ) -> Response {
     let (frontend, client) = (&frontend, &client);
-    if (method == "Pipeline" || (method == "GetStatus" && frontend.is_sequencer()))
-        && let Err(denial) = frontend.check_history(request.headers()).await
-    {
-        return Status::from(denial).into_http();
-    }
     match method.as_str() {
         "Execute" => execute(frontend, client, request).await,
         "Pipeline" => {
@@ -120,11 +115,6 @@ async fn call(
 }
 
 async fn execute(frontend: &Arc<Frontend>, client: &Client, request: Request) -> Response {
-    let checked = match frontend.check_history(request.headers()).await {
-        Ok(checked) => checked,
-        // With no mark, which the caller would take in place of its own.
-        Err(denial) => return reply(client, &denial.into_answer()),
-    };
     let is_taken = request.headers().contains_key(api::ATTEMPT_HEADER);
     let (answer, _reservation) = match receive(client, request).await {
         Ok(encoded) => {
@@ -140,7 +130,7 @@ async fn execute(frontend: &Arc<Frontend>, client: &Client, request: Request) ->
         Err(Unreceived::Failed(status)) => return status.into_http(),
     };
     let (leader_zone, log_time_ms) = (frontend.leader_hint.get(), frontend.log_clock.millis());
-    let history = frontend.history.mark_since(checked).unwrap_or_default();
+    let history = frontend.history.mark_since(client.checked).unwrap_or_default();
     reply(client, &api::Answer { leader_zone, log_time_ms, history, ..answer })
 }
 

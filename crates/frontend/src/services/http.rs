@@ -11,7 +11,7 @@ use axum::{
         header::{CONTENT_TYPE, RETRY_AFTER},
         request::Parts,
     },
-    middleware::{Next, from_fn_with_state, map_response_with_state},
+    middleware::map_response_with_state,
     response::{IntoResponse, Response},
     routing::{get, post, put},
 };
@@ -93,7 +93,6 @@ where
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {
     transactions::<Caller, _>()
-        .route_layer(from_fn_with_state(frontend.clone(), follow_history))
         .route("/v1/changes", get(crate::feed::over_http))
         .merge(crate::watch::routes::<Caller, _>())
         .route("/v1/cluster", get(cluster))
@@ -115,21 +114,6 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
 /// In a header, so that all the answers to one id have the same body.
 async fn tell_log_time(State(frontend): Shared, mut response: Response) -> Response {
     response.headers_mut().insert(LOG_TIME_HEADER, frontend.log_clock.millis().into());
-    response
-}
-
-/// For the routes that run a transaction.
-async fn follow_history(State(frontend): Shared, request: Request, next: Next) -> Response {
-    let checked = match frontend.check_history(request.headers()).await {
-        Ok(checked) => checked,
-        Err(denial) => return denial.into_response(),
-    };
-    let mut response = next.run(request).await;
-    let mark = frontend.history.mark_since(checked).unwrap_or_default();
-    if !mark.is_empty() {
-        let mark = mark.try_into().expect("a mark is plain text");
-        response.headers_mut().insert(api::HISTORY_HEADER, mark);
-    }
     response
 }
 
@@ -182,8 +166,12 @@ impl IntoResponse for Reply {
 }
 
 /// Encodes a large answer on the helper thread. JSON can be six times the size of the bytes that it
-/// stands for, so the text is measured and reserved before it is written.
-async fn large_reply(answer: api::Answer, held: Reservation, memory: Arc<PoolAccount>) -> Response {
+/// stands for, so the text is measured and reserved before it is written. `None` if there is no room.
+pub async fn large_reply(
+    answer: api::Answer,
+    held: Reservation,
+    memory: Arc<PoolAccount>,
+) -> Option<Response> {
     struct Counter(usize);
     impl io::Write for Counter {
         fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -205,13 +193,9 @@ async fn large_reply(answer: api::Answer, held: Reservation, memory: Arc<PoolAcc
         drop((value, held));
         Some((code, text, reservation))
     };
-    match on_helper(encode).await {
-        // The call takes over from this reservation as soon as it has the response.
-        Some((code, text, _reservation)) => {
-            (code, [(CONTENT_TYPE, "application/json")], text).into_response()
-        }
-        None => unknown(),
-    }
+    // The call takes over from this reservation as soon as it has the response.
+    let (code, text, _reservation) = on_helper(encode).await?;
+    Some((code, [(CONTENT_TYPE, "application/json")], text).into_response())
 }
 
 /// Stands in for a response for which there is no room.
@@ -248,7 +232,9 @@ impl Runner for Caller {
         let Caller { frontend, client } = self;
         match frontend.execute_body(body, prepare, &client).await {
             (answer, Some(held)) if held.amount() > LARGE_BYTES => {
-                large_reply(answer, held, client.tenancy.memory.clone()).await
+                large_reply(answer, held, client.tenancy.memory.clone())
+                    .await
+                    .unwrap_or_else(unknown)
             }
             (answer, _) => Reply::from(&answer).into_response(),
         }
@@ -475,8 +461,9 @@ fn found_or_not(answer: &api::Answer, found: bool) -> Reply {
     }
 }
 
-async fn cluster(frontend: Shared, _: Params<NoParams>) -> Reply {
-    Reply(StatusCode::OK, json::cluster(&frontend.describe()))
+async fn cluster(Caller { frontend, client }: Caller, _: Params<NoParams>) -> Reply {
+    let ticket = frontend.is_sequencer().then(|| client.tenancy.attempts.new_ticket());
+    Reply(StatusCode::OK, json::cluster(&frontend.describe(), &frontend.me.to_string(), ticket))
 }
 
 async fn status(Caller { frontend, client }: Caller, _: Params<NoParams>) -> Reply {

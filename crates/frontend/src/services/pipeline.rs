@@ -86,7 +86,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         Pipeline {
             mailbox: Mailbox::new(&client.tenancy.memory),
             reservation: client.tenancy.memory.charge(0),
-            opened: frontend.history.branchings(),
+            opened: client.checked.unwrap_or_else(|| frontend.history.branchings()),
             frontend,
             client,
             revocation: Box::pin(async move { grant.revoked().await }),
@@ -281,7 +281,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Stream for Pipeline<In
         self.take_answers(context, &mut answers);
         if answers.size_bytes() > 0 {
             answers.set_history(
-                self.frontend.history.mark_since(Some(self.opened)).ok_or_else(branched)?,
+                self.frontend.history.mark_since(Some(self.opened)).map_err(|_| branched())?,
             );
             Poll::Ready(Some(Ok(answers)))
         } else if self.input.is_none()

@@ -8,7 +8,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Router,
+    Extension, Router,
     extract::{Request, State},
     response::Response,
     routing::post,
@@ -25,7 +25,8 @@ use lockstep_sequencer::recovery::Voucher;
 use tonic::Status;
 
 use crate::{
-    Command, Frontend, access::revocation, codec::wire, frontend::CORE_IS_BUSY, services::grpc,
+    Client, Command, Frontend, access::revocation, codec::wire, feed::Replicas,
+    frontend::CORE_IS_BUSY, services::grpc,
 };
 
 /// How long a node may take to store a charter or a claim before the caller is told that it has none.
@@ -38,6 +39,7 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
 
 async fn call(
     State(frontend): State<Arc<Frontend>>,
+    Extension(client): Extension<Client>,
     grpc::Method(method): grpc::Method,
     request: Request,
 ) -> Response {
@@ -45,7 +47,9 @@ async fn call(
     match method.as_str() {
         "GetEvidence" => grpc::unary(request, |_| evidence(frontend)).await,
         "Vouch" => {
+            let nodes = &Replicas::new(frontend, &client, request.headers());
             let vouch = |encoded| async move {
+                revocation::check_with_members(nodes).await?;
                 vouch(frontend, wire::message::<api::Voucher>(encoded)?).await
             };
             grpc::unary(request, vouch).await
@@ -91,8 +95,7 @@ fn standing(frontend: &Frontend, offered: Option<&Charter>) -> Result<api::Stand
     let standing = frontend.standing.borrow().clone();
     let Standing { folder, pin } = standing.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))?;
     // The charter has the cluster's secret. No cluster serves without a pin, so none revokes a token before.
-    let is_reticent = pin.is_some()
-        && (revocation::doubt(frontend).is_some() || revocation::is_out_of_touch(frontend));
+    let is_reticent = pin.is_some() && !revocation::is_sure(frontend);
     let folder = match folder {
         Holding::Member(charter) if is_reticent && offered != Some(&charter) => {
             Holding::Reticent { founding: charter.founding(), founders: charter.founders }

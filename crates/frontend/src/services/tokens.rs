@@ -344,7 +344,7 @@ async fn grpc_call(
     headers: HeaderMap,
     request: Request,
 ) -> Response {
-    let mark = &|| frontend.history.mark_for(&headers);
+    let mark = &|| frontend.history.mark_since(client.checked).unwrap_or_default();
     let (desk, client) = (&|sent_after_ms| Desk::dated(&frontend, sent_after_ms), &client);
     let token = |encoded: Bytes| match encoded.len() {
         ..=MAX_BYTES => wire::message::<api::Token>(encoded),

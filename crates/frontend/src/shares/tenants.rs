@@ -121,7 +121,9 @@ impl Tenancies {
         if let Some(known) = by_token.get(&tenant) {
             return known.clone();
         }
-        by_token.retain(|_, other| Arc::strong_count(other) > 1 || other.memory.held() > 0);
+        by_token.retain(|_, other| {
+            Arc::strong_count(other) > 1 || other.memory.held() > 0 || other.attempts.is_in_use()
+        });
         let tenancy = Tenancy::new(Some(tenant), &self.pools);
         by_token.insert(tenant, tenancy.clone());
         tenancy

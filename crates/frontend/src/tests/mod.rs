@@ -2,6 +2,7 @@
 
 mod abuse;
 mod defence;
+mod doors;
 mod isolation;
 mod spelling;
 mod strictness;

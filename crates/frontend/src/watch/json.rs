@@ -63,13 +63,16 @@ impl Events {
     }
 
     /// A heartbeat becomes a comment.
-    pub fn tell(&mut self, updates: Vec<WatchUpdate>) -> Vec<u8> {
+    pub fn tell(&mut self, updates: Vec<WatchUpdate>, mark: &str) -> Vec<u8> {
         let mut out = Vec::from(if updates.is_empty() { ":\n\n" } else { "" });
         for (update, id) in updates.iter().flat_map(|it| it.ids.iter().map(move |&id| (it, id))) {
             self.unended -= usize::from(update.ended.is_some());
             out.extend_from_slice(b"data: ");
-            write_update(&mut out, &self.prefixes[id as usize], update);
-            out.extend_from_slice(b"\n\n");
+            write_fields(&mut out, &self.prefixes[id as usize], update);
+            if update.epoch > 0 && !mark.is_empty() {
+                _ = write!(out, r#","history":"{mark}""#);
+            }
+            out.extend_from_slice(b"}\n\n");
         }
         out
     }
@@ -88,6 +91,12 @@ impl Events {
 }
 
 pub fn write_update(out: &mut Vec<u8>, prefix: &[u8], update: &WatchUpdate) {
+    write_fields(out, prefix, update);
+    out.push(b'}');
+}
+
+/// Leaves the object open.
+fn write_fields(out: &mut Vec<u8>, prefix: &[u8], update: &WatchUpdate) {
     let WatchUpdate { ids: _, epoch, fresh, stale, ended, rows, deleted } = update;
     out.extend_from_slice(br#"{"prefix":"#);
     write_data(out, prefix);
@@ -105,5 +114,5 @@ pub fn write_update(out: &mut Vec<u8>, prefix: &[u8], update: &WatchUpdate) {
         out.extend((at > 0).then_some(b','));
         write_data(out, key);
     }
-    out.extend_from_slice(b"]}");
+    out.push(b']');
 }

@@ -3,7 +3,8 @@
 //! A replica hands a call's requests to its core, which writes the updates (`local.rs`). A sequencer has no rows, so it
 //! relays the watches to the replicas as a client does, with its caller's token (`relay.rs`). Its core takes no part.
 //!
-//! A call reads requests only while its caller reads updates. Before each message it checks that the token is in force.
+//! A call reads requests only while its caller reads updates. Before each message it checks that the token is in force,
+//! and that no [branch](crate::relay::history) has begun. Each message with updates gets a history mark.
 
 pub mod json;
 pub mod local;
@@ -16,7 +17,7 @@ use axum::{
     body::Body,
     extract::{FromRequestParts, Request},
     http::{
-        HeaderMap, StatusCode,
+        HeaderMap, HeaderName, StatusCode,
         header::{CACHE_CONTROL, CONTENT_TYPE},
     },
     response::{IntoResponse, Response},
@@ -34,6 +35,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 use tonic::Status;
 
 use crate::{
+    History,
     access::{guard::Denial, revocation},
     codec::wire,
     net::framing::{self, Messages},
@@ -42,6 +44,7 @@ use crate::{
 };
 
 pub const GRPC_PATH: &str = "/lockstep.v1.Watches/Watch";
+pub const HTTP_PATH: &str = "/v1/watch";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A sequencer that is out of touch for so many heartbeats sends its callers elsewhere.
 const MAX_HEARTBEATS_OUT_OF_TOUCH: u32 = 8;
@@ -55,13 +58,14 @@ where
 {
     Router::new()
         .route(GRPC_PATH, post(over_grpc::<W>))
-        .route("/v1/watch", get(over_get::<W>).post(over_post::<W>))
+        .route(HTTP_PATH, get(over_get::<W>).post(over_post::<W>))
 }
 
 /// A caller, as a node or the [proxy](crate::proxy) knows it.
 pub trait Watcher: Send + Sync + 'static {
     fn account(&self) -> &Arc<PoolAccount>;
-    fn source(&self, headers: &HeaderMap) -> Source;
+    /// Called once, as the call opens.
+    fn source(&mut self, headers: &HeaderMap) -> Source;
     /// Whether the next message may be sent.
     fn check(&self) -> Result<(), Denial>;
     /// Whether it would hear of a move or a replacement.
@@ -73,16 +77,18 @@ impl Watcher for Caller {
         &self.client.account
     }
 
-    fn source(&self, headers: &HeaderMap) -> Source {
+    fn source(&mut self, headers: &HeaderMap) -> Source {
         let Caller { frontend, client } = self;
+        client.checked.get_or_insert_with(|| frontend.history.branchings());
         match frontend.is_sequencer() {
             true => Source::Relayed(relay::watches(frontend, client, headers)),
-            false => Source::Local(local::Stream::open(frontend, client)),
+            false => Source::Local(local::Stream::open(frontend, client), frontend.history.clone()),
         }
     }
 
     fn check(&self) -> Result<(), Denial> {
         revocation::check_again(&self.client.grant)?;
+        self.frontend.history.check_unbranched(self.client.checked)?;
         match revocation::is_out_of_touch(&self.frontend) {
             true => Err(Denial::waiting(revocation::OUT_OF_TOUCH)),
             false => Ok(()),
@@ -95,7 +101,7 @@ impl Watcher for Caller {
 }
 
 pub enum Source {
-    Local(local::Stream),
+    Local(local::Stream, Arc<History>),
     Relayed(lockstep_client::Watches),
 }
 
@@ -110,12 +116,12 @@ struct Call<W> {
 }
 
 impl<W: Watcher> Call<W> {
-    /// Turns encoded `WatchRequests` into encoded `WatchUpdates`, until the first error.
+    /// Turns encoded `WatchRequests` into encoded `WatchUpdates` and their marks, until the first error.
     fn run(
-        watcher: W,
+        mut watcher: W,
         headers: &HeaderMap,
         input: BoxStream<'static, Result<Bytes, Status>>,
-    ) -> impl Stream<Item = Result<Bytes, Status>> + Send + use<W> {
+    ) -> impl Stream<Item = Result<(Bytes, String), Status>> + Send + use<W> {
         let source = watcher.source(headers);
         let mut heartbeats = interval(HEARTBEAT_INTERVAL);
         heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -124,8 +130,9 @@ impl<W: Watcher> Call<W> {
             Call { watcher, source, input, undecoded, heartbeats, heartbeats_out_of_touch: 0 };
         stream::try_unfold(call, |mut call| async move {
             let updates = call.next().await?;
+            let mark = if updates.is_empty() { String::new() } else { call.source.mark() };
             call.watcher.check()?;
-            Ok(Some((updates, call)))
+            Ok(Some(((updates, mark), call)))
         })
     }
 
@@ -177,7 +184,7 @@ fn next_batch(undecoded: &mut Bytes) -> Result<Vec<Change>, Status> {
 impl Source {
     async fn next(&self, account: &Arc<PoolAccount>) -> Result<Bytes, Status> {
         match self {
-            Source::Local(stream) => stream.next().await,
+            Source::Local(stream, _) => stream.next().await,
             Source::Relayed(watches) => {
                 let updates = watches.next_encoded().await;
                 // It takes the place of what the hub had reserved.
@@ -187,16 +194,24 @@ impl Source {
         }
     }
 
+    /// It is no earlier than any update that has been given.
+    fn mark(&self) -> String {
+        match self {
+            Source::Local(_, history) => history.mark(),
+            Source::Relayed(watches) => watches.history_mark(),
+        }
+    }
+
     async fn room(&self) {
         match self {
-            Source::Local(stream) => stream.room().await,
+            Source::Local(stream, _) => stream.room().await,
             Source::Relayed(_) => tokio::task::yield_now().await,
         }
     }
 
     fn take(&self, batch: Vec<Change>) {
         match self {
-            Source::Local(stream) => stream.take(batch),
+            Source::Local(stream, _) => stream.take(batch),
             Source::Relayed(watches) => batch.into_iter().for_each(|change| match change {
                 Change::Add(id, prefix) => watches.add(id, &*prefix),
                 Change::Cancel(id) => watches.cancel(id),
@@ -210,14 +225,19 @@ async fn over_grpc<W: Watcher>(watcher: W, request: Request) -> Response {
     let ((head, body), memory) = (request.into_parts(), watcher.account().clone());
     let input = Messages::of_pipeline(body.into_data_stream(), memory.clone(), LARGE_BYTES)
         .map_err(Status::from);
-    let frames = Call::run(watcher, &head.headers, input.boxed()).map_ok(move |updates| {
-        let mut frame = Vec::with_capacity(framing::HEADER_BYTES + updates.len());
-        frame.put_u8(0);
-        frame.put_u32(updates.len() as u32);
-        frame.extend_from_slice(&updates);
-        let reservation = memory.charge(frame.len());
-        budget::attach(frame, reservation)
-    });
+    let frames =
+        Call::run(watcher, &head.headers, input.boxed()).map_ok(move |(updates, history)| {
+            // Two encoded messages in a row are one, with the fields of both.
+            let rest = api::WatchUpdates { history, ..Default::default() };
+            let length = updates.len() + rest.encoded_len();
+            let mut frame = Vec::with_capacity(framing::HEADER_BYTES + length);
+            frame.put_u8(0);
+            frame.put_u32(length as u32);
+            frame.extend_from_slice(&updates);
+            rest.encode_raw(&mut frame);
+            let reservation = memory.charge(frame.len());
+            budget::attach(frame, reservation)
+        });
     framing::respond(frames.boxed())
 }
 
@@ -263,16 +283,21 @@ fn send_events(
     let start = (updates.boxed(), json::Events::of(prefixes), memory, held);
     let events = stream::unfold(start, |(mut updates, mut events, memory, held)| async move {
         let encoded = if events.are_over() { return None } else { updates.next().await? };
-        let text = encoded.and_then(|encoded| {
+        let text = encoded.and_then(|(encoded, mark)| {
             let most = json::GROWTH * encoded.len();
             let mut room = memory.reserve(Purpose::of(most), most).ok_or_else(Denial::no_room)?;
-            let text = events.tell(wire::message::<api::WatchUpdates>(encoded)?.updates);
+            let text = events.tell(wire::message::<api::WatchUpdates>(encoded)?.updates, &mark);
             room.resize(text.len());
             Ok(budget::attach(text, room))
         });
         let text = text.unwrap_or_else(|status| events.fail(&status).into());
         Some((Ok::<_, Infallible>(text), (updates, events, memory, held)))
     });
-    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
+    let headers = [
+        (CONTENT_TYPE, "text/event-stream"),
+        (CACHE_CONTROL, "no-store"),
+        // Without it, nginx holds the events back until a buffer is full.
+        (HeaderName::from_static("x-accel-buffering"), "no"),
+    ];
     Ok((headers, Body::from_stream(events)).into_response())
 }
