@@ -5,63 +5,17 @@ says that no backup is running, while one goes on. With CASE=marks it hears only
 late, and its answers come with history marks of earlier epochs. CONTROL=1 makes it hear on time.
 """
 
-import contextlib
 import json
 import os
-import queue
-import socket
 import subprocess
-import threading
 import time
 
 from common import BINARY, CONTROL, Cluster, conclude, scratch, until
+from delays import delays_s, detour
 from hosts import ask
 
 LATE, MARKS = "seq-0-2", os.environ.get("CASE") == "marks"
 OTHERS = ["seq-0-0", "seq-0-1"]
-# What each of the others sends to it, and their answers to the commands that it has sent there.
-delays_s = dict.fromkeys([*OTHERS, "api", "none"], 0.0)
-
-
-def spawn(target, *arguments):
-    threading.Thread(target=target, args=arguments, daemon=True).start()
-
-
-def carry(source, sink, kind):
-    line = queue.Queue()
-
-    def deliver():
-        with contextlib.suppress(OSError):
-            for due, data in iter(line.get, None):
-                time.sleep(max(0, due - time.monotonic()))
-                sink.sendall(data)
-            sink.shutdown(socket.SHUT_RDWR)
-
-    sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    spawn(deliver)
-    with contextlib.suppress(OSError):
-        while data := source.recv(65536):
-            line.put((time.monotonic() + delays_s[kind], data))
-    line.put(None)
-
-
-def detour(port, there, back):
-    """Gives an address that leads to the port, with those kinds of delay."""
-
-    def serve():
-        while True:
-            near = server.accept()[0]
-            try:
-                far = socket.create_connection(("127.0.0.1", port))
-            except OSError:
-                near.close()
-                continue
-            spawn(carry, near, far, there)
-            spawn(carry, far, near, back)
-
-    server = socket.create_server(("127.0.0.1", 0))
-    spawn(serve)
-    return f'"127.0.0.1:{server.getsockname()[1]}"'
 
 
 class Detoured(Cluster):
@@ -90,6 +44,7 @@ def run(through, *words):
 
 cluster = Detoured()
 if not CONTROL:
+    # What each of the others sends to it, and their answers to the commands that it has sent there.
     delays_s.update(dict.fromkeys(OTHERS, 1.5), api=0.2)
 time.sleep(3)
 assert cluster.ready(*cluster.sequencers)
