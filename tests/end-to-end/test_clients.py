@@ -243,9 +243,14 @@ def test_lanes(case: str, two_lanes: Cluster, command: list[str]) -> None:
 
 
 def behind_balancer(cluster: Cluster, command: list[str]) -> list[str]:
+    sequencers = [it["address"] for it in cluster.nodes.values() if "lane" in it]
+    return through_one_address(sequencers, command)
+
+
+def through_one_address(addresses: list[str], command: list[str]) -> list[str]:
     if subprocess.call(["unshare", "-rn", "true"]):
         pytest.skip("it needs a network namespace")
-    ports = [it["address"].rpartition(":")[2] for it in cluster.nodes.values() if "lane" in it]
+    ports = [it.rpartition(":")[2] for it in addresses]
     return [sys.executable, str(ROOT / "tests/end-to-end/balancer.py"), ",".join(ports), *command]
 
 

@@ -5,15 +5,18 @@ import os
 import subprocess
 import threading
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import product
 
 import pytest
 
+import test_clients
 from cluster import BLOCKS, ROOT, TIMEOUT_S, Cluster, Json, claimed_ports, running
 from proxied import behind_proxy, proxy
-from test_clients import CASES, Story, fits, tell
+from relay import Relay
+from test_clients import CASES, Story, fits, tell, through_one_address
 
 JAVA = ["java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp"]
 COMMANDS = {
@@ -121,6 +124,55 @@ def test_a_watch_outlasts_failures(is_proxied: bool, command: list[str]) -> None
         story.take(follow(["{ann}/n", "2pause"]))
         cluster.run("token", "revoke", "it")
         story.take(follow() | {"expect": {"status": "refused", "code": "unauthenticated"}})
+
+
+def test_a_node_under_another_name_is_left_when_it_dies(command: list[str]) -> None:
+    with running("--partitions", "1") as cluster, closing(Story(cluster, command)) as story:
+        for name in "rep-0-0", "seq-0-0":
+            story.take({"connect": [name], "as": "localhost:PORT"})
+            story.take({"send": PAY, "kill": [name]})
+            story.take({"send": PAY})
+
+
+@pytest.mark.parametrize("fault", ["a frozen sequencer", "a replica"])
+def test_no_connection_through_a_balancer_outlasts_its_failure(
+    fault: str, command: list[str]
+) -> None:
+    """The balancer has moved on, but the client's idle connections still lead where they did."""
+    leads_to = "seq-0-0" if fault == "a frozen sequencer" else "rep-0-0"
+    with (
+        running("--partitions", "1") as cluster,
+        closing(Relay(lambda: cluster.nodes[leads_to]["address"])) as balancer,
+        closing(Story(cluster, through_one_address([balancer.address], command))) as story,
+    ):
+        story.ask([PAY | {"timeout_ms": 3000}] * 40)
+        if fault == "a frozen sequencer":
+            story.take({"pause": [leads_to]})
+        leads_to = "seq-0-1"
+        for _ in range(10):
+            story.take({"send": PAY})
+
+
+def test_format_18_gives_a_read_of_bounded_age_a_strict_answer(command: list[str]) -> None:
+    test_clients.test_format_18_gives_a_read_of_bounded_age_a_strict_answer(command)
+
+
+def test_a_cluster_that_is_founded_anew_refuses_its_forerunners_client(command: list[str]) -> None:
+    read = {"op": "read", "keys": ["k"]}
+    with (
+        running("--partitions", "1") as first,
+        running("--partitions", "1") as second,
+        ExitStack() as stack,
+    ):
+        story = stack.enter_context(closing(Story(first, command)))
+        story.take({"send": read})
+        for name in "seq-0-0", "seq-0-1", "seq-0-2":
+            first.kill(name)
+            port = int(first.nodes[name]["address"].rpartition(":")[2])
+            successor = partial(second.nodes[name].__getitem__, "address")
+            stack.enter_context(closing(Relay(successor, port)))
+        story.take({"send": read, "expect": {"code": "history_changed", "retryable": False}})
+        story.take({"send": PAY, "expect": {"status": "refused", "code": "history_changed"}})
 
 
 @contextmanager

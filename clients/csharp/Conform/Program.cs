@@ -50,14 +50,16 @@ async Task<object> Follow(string prefix, string wanted)
 {
     watches.TryAdd(prefix, (client.WatchAsync([prefix]).GetAsyncEnumerator(), new(StringComparer.Ordinal)));
     var (updates, rows) = watches[prefix];
-    do
+    for (var before = new List<object>(); ;)
     {
         await updates.MoveNextAsync();
         if (updates.Current.Fresh) rows.Clear();
         foreach (var key in updates.Current.Deleted) rows.Remove(key.ToString());
         foreach (var (key, value) in updates.Current.Rows) rows[key.ToString()] = value.ToString();
-    } while (JsonSerializer.Serialize(rows.Select(it => new[] { it.Key, it.Value })) != wanted);
-    return new { status = "committed" };
+        var view = rows.Select(it => new[] { it.Key, it.Value }).ToArray();
+        if (!updates.Current.Stale && JsonSerializer.Serialize(view) == wanted) return new { status = "committed", before };
+        before.Add(updates.Current.Stale ? "stale" : view);
+    }
 }
 
 async Task<object> Load(int callers, TimeSpan span)

@@ -52,6 +52,12 @@ internal sealed record Answer(string Status, Reason Reason, JsonElement Body = d
 {
     public Answer(JsonElement body) : this(body.Text("status"), Reason.Parse(body.Field("reason")), body) { }
 
+    /// <summary>The node that gave it, as <c>NAME@IDENTITY</c>. One of another cluster gives no identity.</summary>
+    public string Sender { get; init; } = "";
+
+    /// <summary>The attempt that the node took.</summary>
+    public string Attempt { get; init; } = "";
+
     public Position Position => new(Body.Field("position").Number("epoch"), Body.Field("position").Number("index"));
 
     public Committed OrThrow(Data id) => Status switch

@@ -1,7 +1,7 @@
 using System.Globalization;
 using System.Text;
+using System.Text.Encodings.Web;
 using System.Text.Json;
-using System.Text.Unicode;
 
 namespace Lockstep;
 
@@ -50,7 +50,8 @@ public readonly struct Data : IEquatable<Data>
 
     internal void Write(Utf8JsonWriter json)
     {
-        if (Utf8.IsValid(Span))
+        // An escape takes six bytes, which would make a legal request too large.
+        if (JavaScriptEncoder.Default.FindFirstCharacterToEncodeUtf8(Span) < 0)
         {
             json.WriteStringValue(Span);
             return;

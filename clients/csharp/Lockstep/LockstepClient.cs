@@ -1,3 +1,6 @@
+using System.Text.Json;
+using static Lockstep.Delivery;
+
 namespace Lockstep;
 
 public sealed record LockstepOptions
@@ -23,23 +26,24 @@ public sealed class LockstepClient : IDisposable
     private const int MaxDateAgeMs = 60_000;
     private const int DateTimeoutMs = 1000;
     private const int DeletedRows = 1000;
-    private readonly Transport transport;
+    private readonly Links links;
     private readonly TimeSpan defaultTimeout;
     private readonly object gate = new();
     private Task askingTime = Task.CompletedTask;
 
-    private LockstepClient(Transport transport, TimeSpan defaultTimeout) => (this.transport, this.defaultTimeout) = (transport, defaultTimeout);
+    private LockstepClient(Links links, TimeSpan defaultTimeout) => (this.links, this.defaultTimeout) = (links, defaultTimeout);
 
     /// <summary>Takes <c>HOST:PORT</c> of a proxy or of any node, or several joined by commas.</summary>
     /// <exception cref="RefusedException">No endpoint answers, or the token is refused.</exception>
     public static async Task<LockstepClient> ConnectAsync(string endpoints, LockstepOptions? options = null, CancellationToken cancel = default)
     {
         options ??= new();
-        var transport = new Transport(endpoints, options.CaFile, options.Token);
+        var transport = new Transport(options.CaFile, options.Token);
         try
         {
-            var failure = await transport.DescribeAsync(cancel).ConfigureAwait(false);
-            return failure is null ? new(transport, options.Timeout) : throw new RefusedException(failure);
+            var links = new Links(transport, endpoints);
+            var failure = await links.ConnectAsync(cancel).ConfigureAwait(false);
+            return failure is null ? new(links, options.Timeout) : throw new RefusedException(failure);
         }
         catch
         {
@@ -78,7 +82,7 @@ public sealed class LockstepClient : IDisposable
     public async Task<Committed?> LookUpAsync(Data id, TimeSpan? timeout = null, CancellationToken cancel = default)
     {
         var target = $"/v1/requests/{Checked(id).Escaped()}";
-        var answer = await Delivery.RunAsync(transport, ms => (HttpMethod.Get, $"{target}?timeout_ms={ms}", null), Deadline(timeout), cancel).ConfigureAwait(false);
+        var answer = await RunAsync(links, Kind.Read, (_, ms) => new(HttpMethod.Get, $"{target}?timeout_ms={ms}"), Deadline(timeout), cancel).ConfigureAwait(false);
         answer.OrThrow(id);
         return answer.Body.Has("found") ? new Answer(answer.Body.Field("found")).OrThrow(id) : null;
     }
@@ -105,14 +109,22 @@ public sealed class LockstepClient : IDisposable
         }
     }
 
-    /// <summary>Makes <paramref name="code"/> the current version of a module, and gives that version. It is sent only once.</summary>
+    /// <summary>Makes <paramref name="code"/> the current version of a module, unless it is that already, and gives that version.</summary>
     public async Task<long> DeployAsync(string name, byte[] code, TimeSpan? timeout = null, CancellationToken cancel = default)
     {
-        var target = $"/v1/modules/{Uri.EscapeDataString(name)}";
-        var answer = await Delivery.RunAsync(transport, ms => (HttpMethod.Put, $"{target}?timeout_ms={ms}", code), Deadline(timeout), cancel, isRepeatable: false)
-            .ConfigureAwait(false);
-        answer.OrThrow(default);
-        return answer.Body.Field("modules")[0].Number("version");
+        Task<Answer> DeployAs(long version) => RunAsync(
+            links, Kind.Write, (_, ms) => new(HttpMethod.Put, $"/v1/modules/{((Data)name).Escaped()}?version={version}&timeout_ms={ms}", code), Deadline(timeout), cancel);
+
+        // A deploy names its version, so that a late copy undoes no newer one.
+        var list = await RunAsync(links, Kind.Read, (_, ms) => new(HttpMethod.Get, $"/v1/modules?timeout_ms={ms}"), Deadline(timeout), cancel).ConfigureAwait(false);
+        var current = UnlessInDoubt(list).FirstOrDefault(it => it.Text("name") == name).Number("version");
+        // The current version is tried first, since that commits only if it has this very code.
+        var version = Math.Max(1, current);
+        var answer = await DeployAs(version).ConfigureAwait(false);
+        if (answer.Status == "aborted") (await DeployAs(++version).ConfigureAwait(false)).OrThrow(default);
+        else if (current > 0) UnlessInDoubt(answer);
+        else answer.OrThrow(default);
+        return version;
     }
 
     /// <summary>
@@ -120,26 +132,36 @@ public sealed class LockstepClient : IDisposable
     /// and throws <see cref="RefusedException"/> only if a prefix cannot be watched. It takes a connection of its own.
     /// </summary>
     public IAsyncEnumerable<WatchUpdate> WatchAsync(IEnumerable<Data> prefixes, CancellationToken cancel = default) =>
-        Watch.FollowAsync(transport, [.. prefixes.Distinct()], cancel);
+        Watch.FollowAsync(links, [.. prefixes.Distinct()], cancel);
 
-    public void Dispose() => transport.Dispose();
+    public void Dispose() => links.Transport.Dispose();
+
+    /// <summary>The modules in the answer to a step of a deploy that changes nothing. If that has no outcome, the change is never sent.</summary>
+    private static JsonElement[] UnlessInDoubt(Answer answer)
+    {
+        if (answer.Status is "unknown" or "saved")
+            throw new RefusedException(new("catalog_unavailable", "the module's current version could not be read in time: try again", true));
+        answer.OrThrow(default);
+        return answer.Body.List("modules", it => it);
+    }
 
     private async Task<(Answer, Data)> SendAsync(Operation operation, Data? given, bool savedOnly, TimeSpan? timeout, CancellationToken cancel)
     {
         var (deadlineMs, ownKey) = (Deadline(timeout), given is null ? operation.IdKey : null);
+        var kind = savedOnly ? Kind.WriteUntilSaved : given is null && ownKey is null ? Kind.Read : Kind.Write;
         while (true)
         {
             var id = given is { } chosen ? Checked(chosen) : default;
             if (ownKey is { } key) id = Ids.Fresh(key, await DateAsync((deadlineMs - Environment.TickCount64) / 2, cancel).ConfigureAwait(false));
-            ReadOnlyMemory<byte> Body(long timeoutMs) => Json.Object(json =>
+            ReadOnlyMemory<byte> Body(Link link, long timeoutMs) => Json.Object(json =>
             {
                 json.WriteData("id", id);
                 if (ownKey is not null) json.WriteBoolean("id_is_random", true);
                 if (savedOnly) json.WriteBoolean("saved_only", true);
                 json.WriteNumber("timeout_ms", timeoutMs);
-                operation.WriteFields(json, transport.Seen.Epoch);
+                operation.WriteFields(json, link.HasBoundedReads ? links.Transport.Seen.Epoch : null);
             });
-            var answer = await Delivery.RunAsync(transport, ms => (HttpMethod.Post, operation.Path, Body(ms)), deadlineMs, cancel, savedOnly).ConfigureAwait(false);
+            var answer = await RunAsync(links, kind, (link, ms) => new(HttpMethod.Post, operation.Path, Body(link, ms)), deadlineMs, cancel).ConfigureAwait(false);
             // No copy under that id has run or ever will, and the caller has not seen it.
             if (ownKey is null || answer.Reason.Code != "expired" || Environment.TickCount64 >= deadlineMs) return (answer, id);
         }
@@ -148,7 +170,7 @@ public sealed class LockstepClient : IDisposable
     /// <summary>A recent log time, or 0 if none can be had. Those who need it at once share one question.</summary>
     private async ValueTask<long> DateAsync(long patienceMs, CancellationToken cancel)
     {
-        long Known() => transport.Seen.TimeWithin(Math.Min(MaxDateAgeMs, transport.RequestTtlMs / 4));
+        long Known() => links.Transport.Seen.TimeWithin(Math.Min(MaxDateAgeMs, links.RequestTtlMs / 4));
         if (Known() is > 0 and var known) return known;
         Task asking;
         lock (gate) asking = askingTime = askingTime.IsCompleted ? AskTimeAsync() : askingTime;
@@ -158,7 +180,7 @@ public sealed class LockstepClient : IDisposable
     }
 
     private Task<Answer> AskTimeAsync() =>
-        Delivery.RunAsync(transport, _ => (HttpMethod.Get, "/readyz", null), Environment.TickCount64 + 3 * DateTimeoutMs, default);
+        RunAsync(links, Kind.Read, (_, _) => new(HttpMethod.Get, "/readyz"), Environment.TickCount64 + 3 * DateTimeoutMs, default);
 
     private long Deadline(TimeSpan? timeout)
     {

@@ -14,7 +14,8 @@ public abstract class Operation
     /// <summary>The key beside which its id is placed, or null if it cannot write and so needs no id.</summary>
     internal abstract Data? IdKey { get; }
 
-    internal abstract void WriteFields(Utf8JsonWriter json, long seenEpoch);
+    /// <summary><paramref name="seenEpoch"/> is null for a cluster of the last release, whose strict reads keep every bound.</summary>
+    internal abstract void WriteFields(Utf8JsonWriter json, long? seenEpoch);
 }
 
 /// <summary>One page of the rows under a prefix. Give the last key of a page as <c>After</c> to get the next.</summary>
@@ -45,14 +46,14 @@ public sealed class Read : Operation
     internal override string Path => "/v1/read";
     internal override Data? IdKey => null;
 
-    internal override void WriteFields(Utf8JsonWriter json, long seenEpoch)
+    internal override void WriteFields(Utf8JsonWriter json, long? seenEpoch)
     {
         json.WriteList("keys", Keys);
         json.WriteList("prefixes", Prefixes);
         json.WriteList("ranges", Ranges, it => it.WriteTo(json));
-        if (MaxAge is not { } age) return;
+        if (MaxAge is not { } age || seenEpoch is not { } epoch) return;
         json.WriteNumber("max_age_ms", (long)Math.Min(age.TotalMilliseconds, uint.MaxValue));
-        json.WriteNumber("min_epoch", seenEpoch);
+        json.WriteNumber("min_epoch", epoch);
     }
 }
 
@@ -85,7 +86,7 @@ public sealed class Update : Operation
     internal override string Path => "/v1/update";
     internal override Data? IdKey => Mutations.IsEmpty ? default(Data?) : (Checks.IsEmpty ? Mutations : Checks)[0].Key;
 
-    internal override void WriteFields(Utf8JsonWriter json, long seenEpoch)
+    internal override void WriteFields(Utf8JsonWriter json, long? seenEpoch)
     {
         void Write(Step step)
         {
@@ -130,7 +131,7 @@ public sealed class Call(string procedure, params Data[] args) : Operation
         }
     }
 
-    internal override void WriteFields(Utf8JsonWriter json, long seenEpoch)
+    internal override void WriteFields(Utf8JsonWriter json, long? seenEpoch)
     {
         json.WriteString("procedure", Procedure);
         json.WriteList("args", Args);

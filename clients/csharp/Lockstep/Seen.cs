@@ -21,13 +21,22 @@ internal sealed class Seen
     public string Mark { get { lock (gate) return mark; } }
     public long Epoch { get { lock (gate) return epoch; } }
 
-    /// <summary>A late answer must not replace a mark that its sequencer has not checked.</summary>
-    public void HearMark(string heard, string presented)
+    public static string BranchOf(string mark) => mark[Math.Min(EpochDigits, mark.Length)..];
+
+    public void HearFirstMark(string heard)
     {
+        lock (gate) mark = mark == "" ? heard : mark;
+    }
+
+    /// <summary>False if the mark is of another branch, which may lack what the client has seen since the call presented its own.</summary>
+    public bool HearMark(string heard, string presented)
+    {
+        if (BranchOf(heard) == "") return true;
         lock (gate)
         {
-            if (heard.Length <= EpochDigits || string.CompareOrdinal(heard, mark) <= 0) return;
-            if (mark == presented || mark[EpochDigits..] == heard[EpochDigits..]) mark = heard;
+            var continues = mark == presented || BranchOf(mark) == BranchOf(heard);
+            if (continues && string.CompareOrdinal(heard, mark) > 0) mark = heard;
+            return continues;
         }
     }
 

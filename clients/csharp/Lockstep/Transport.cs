@@ -5,120 +5,75 @@ using System.Text.RegularExpressions;
 
 namespace Lockstep;
 
-/// <summary>Single HTTP exchanges, and the addresses to have them with.</summary>
+/// <summary>A request but for its addressee.</summary>
+internal sealed record Copy(HttpMethod Method, string Target, ReadOnlyMemory<byte>? Body = null);
+
+/// <summary>Single HTTP exchanges, and the connections that are kept for them.</summary>
 internal sealed partial class Transport : IDisposable
 {
-    private const int DescribeTimeoutMs = 5000;
-    private const int DescribeIntervalMs = 1000;
-    private readonly HttpClient http;
-    private readonly string scheme;
-    private readonly string[] endpoints;
-    private volatile string[] addresses;
-    private int turn = Random.Shared.Next();
-    private long describedAtMs;
+    public static readonly Copy Describe = new(HttpMethod.Get, "/v1/cluster");
 
-    public Transport(string endpoints, string caFile, string token)
+    private const string NodeHeader = "lockstep-node";
+    private const string AttemptHeader = "lockstep-attempt";
+    private readonly object gate = new();
+    private readonly CancellationTokenSource disposal = new();
+    private readonly X509ChainPolicy? trust;
+    private readonly string token;
+    /// <summary>It keeps no connection, since behind a balancer only a new one can lead to another node.</summary>
+    private readonly HttpMessageInvoker prober;
+    private HttpMessageInvoker pool;
+
+    public Transport(string caFile, string token)
     {
-        var isSecure = caFile != "";
-        addresses = this.endpoints = [.. endpoints.Split(',').Select(it => HostAndPort(it.Trim(), isSecure))];
-        scheme = isSecure ? "https" : "http";
-        var handler = new SocketsHttpHandler { UseProxy = false, UseCookies = false, AllowAutoRedirect = false };
-        if (isSecure) handler.SslOptions.CertificateChainPolicy = Trusting(caFile);
-        http = new(handler) { Timeout = Timeout.InfiniteTimeSpan };
+        trust = caFile == "" ? null : Trusting(caFile);
         // A token never travels in the clear.
-        token = token.TrimStart('\ufeff').Trim();
-        if (isSecure && token != "") http.DefaultRequestHeaders.Authorization = new("Bearer", token);
+        this.token = trust is null ? "" : token.TrimStart('\ufeff').Trim();
+        (prober, pool) = (NewPool(TimeSpan.Zero), NewPool(Timeout.InfiniteTimeSpan));
     }
 
     public Seen Seen { get; } = new();
 
-    /// <summary>Whether there is one address, and it is a proxy's. A second copy of a request is then of no use.</summary>
-    public bool IsProxied { get; private set; }
+    /// <summary>It is cancelled once the client is disposed.</summary>
+    public CancellationToken Disposal => disposal.Token;
 
-    public long RequestTtlMs { get; private set; }
+    public void ThrowIfDisposed() => ObjectDisposedException.ThrowIf(disposal.IsCancellationRequested, typeof(LockstepClient));
 
-    /// <summary>Pass it to <see cref="Leave"/> if the address that it stands for fails.</summary>
-    public int Turn => Volatile.Read(ref turn);
-
-    public string AddressAt(int turn)
+    /// <summary>The exchanges that have begun go on.</summary>
+    public void DropIdleConnections()
     {
-        var all = addresses;
-        return all[(uint)turn % all.Length];
-    }
-
-    /// <summary>Moves on to the next address, once for all the requests that this one has failed.</summary>
-    public void Leave(int failed)
-    {
-        if (Interlocked.CompareExchange(ref turn, failed + 1, failed) != failed || IsProxied) return;
-        // A sequencer may have moved to another machine.
-        if (Environment.TickCount64 - describedAtMs > DescribeIntervalMs) _ = DescribeAsync(default);
-    }
-
-    /// <summary>Learns the cluster from the first address that answers. Gives the reason if none does.</summary>
-    public async Task<Reason?> DescribeAsync(CancellationToken cancel)
-    {
-        describedAtMs = Environment.TickCount64;
-        var asks = endpoints.Append(AddressAt(Turn)).Distinct().Select(AskAsync).ToList();
-        var failures = new List<(string Address, Reason Reason)>();
-        while (asks.Count > 0)
+        lock (gate)
         {
-            var ask = await Task.WhenAny(asks).ConfigureAwait(false);
-            asks.Remove(ask);
-            var (address, answer) = await ask.ConfigureAwait(false);
-            if (answer.Body.Has("nodes"))
-            {
-                Follow(address, answer.Body);
-                return null;
-            }
-            failures.Add((address, answer.Reason));
+            pool.Dispose();
+            if (!disposal.IsCancellationRequested) pool = NewPool(Timeout.InfiniteTimeSpan);
         }
-        var all = string.Join("; ", failures.Select(it => $"{it.Address}: {it.Reason.Message}"));
-        return failures.Select(it => it.Reason).FirstOrDefault(it => !it.Retryable)
-            ?? new("unreachable", $"cannot reach a cluster: {all}. Is it running, and is that its endpoint?", true);
-
-        async Task<(string, Answer)> AskAsync(string address) =>
-            (address, await ExchangeAsync(address, HttpMethod.Get, "/v1/cluster", null, DescribeTimeoutMs, cancel).ConfigureAwait(false));
     }
 
-    private void Follow(string asked, JsonElement cluster)
+    /// <summary>Sends one copy. It throws only if it is cancelled. Its own answer in place of a node's is a refusal only if nothing was sent.</summary>
+    public async Task<Answer> ExchangeAsync(Addressee to, Copy copy, long patienceMs, CancellationToken cancel)
     {
-        var nodes = cluster.List("nodes", it => (Address: it.Text("address"), IsSequencer: it.Has("lane")));
-        RequestTtlMs = 1000 * cluster.Number("request_ttl_s");
-        IsProxied = endpoints.Length == 1 && nodes.DistinctBy(it => it.Address).Count() == 1;
-        // Any other address is a balancer's or a tunnel's, behind which the nodes may be out of reach.
-        if (IsProxied || !nodes.Any(it => it.Address == asked)) return;
-        var others = endpoints.Except(nodes.Select(it => it.Address));
-        addresses = [.. nodes.Where(it => it.IsSequencer).Select(it => it.Address).Union(others).Order(StringComparer.Ordinal)];
-    }
-
-    /// <summary>Sends one copy. It throws only if it is cancelled, and is refused only if it surely had no effect.</summary>
-    public async Task<Answer> ExchangeAsync(
-        string address, HttpMethod method, string target, ReadOnlyMemory<byte>? body, long patienceMs, CancellationToken cancel)
-    {
-        using var patience = CancellationTokenSource.CreateLinkedTokenSource(cancel);
+        using var patience = CancellationTokenSource.CreateLinkedTokenSource(cancel, Disposal);
         patience.CancelAfter(TimeSpan.FromMilliseconds(patienceMs));
-        var (asked, presented) = (Moment.Now, Seen.Mark);
+        var (address, asked, presented) = (to.Address, Moment.Now, Seen.Mark);
         try
         {
-            using var request = Request(address, method, target, body);
-            if (presented != "") request.Headers.TryAddWithoutValidation("lockstep-history", presented);
-            using var response = await http.SendAsync(request, patience.Token).ConfigureAwait(false);
-            var isReady = target == "/readyz" && response.IsSuccessStatusCode;
+            using var response = await OpenAsync(to, presented, copy, patience.Token).ConfigureAwait(false);
+            var isReady = copy.Target == "/readyz" && response.IsSuccessStatusCode;
             var answer = isReady ? new("committed", new("", "", false)) : await ParseAsync(response, patience.Token).ConfigureAwait(false);
             string Header(string name) => response.Headers.NonValidated.TryGetValues(name, out var values) ? values.ToString() : "";
-            Seen.HearMark(Header("lockstep-history"), presented);
+            // A description is given whatever mark was presented.
+            if (copy != Describe) Seen.HearMark(Header("lockstep-history"), presented);
             Seen.HearEpoch(answer.Position.Epoch);
             // Only a sequencer that serves is sure to know the present time.
             var isPresent = isReady || answer.Body.Has("position") || answer.Reason.Code == "expired";
             if (isPresent && long.TryParse(Header("lockstep-log-time-ms"), CultureInfo.InvariantCulture, out var time)) Seen.HearTime(time, asked);
-            return answer;
+            return answer with { Sender = Header(NodeHeader), Attempt = Header(AttemptHeader) };
         }
         catch (HttpRequestException error) when (error.HttpRequestError
             is HttpRequestError.NameResolutionError or HttpRequestError.ConnectionError or HttpRequestError.SecureConnectionError)
         {
             return new("refused", new("unreachable", error.GetBaseException().Message, true));
         }
-        catch (Exception error) when (error is HttpRequestException or IOException)
+        catch (Exception error) when (error is HttpRequestException or IOException or ObjectDisposedException)
         {
             return new("unknown", new("disconnected", $"lost {address}: {error.GetBaseException().Message}", true));
         }
@@ -129,8 +84,21 @@ internal sealed partial class Transport : IDisposable
     }
 
     /// <summary>Returns once the response's headers have come.</summary>
-    public Task<HttpResponseMessage> OpenAsync(string address, string target, ReadOnlyMemory<byte> body, CancellationToken cancel) =>
-        http.SendAsync(Request(address, HttpMethod.Post, target, body), HttpCompletionOption.ResponseHeadersRead, cancel);
+    public Task<HttpResponseMessage> OpenAsync(Addressee to, string mark, Copy copy, CancellationToken cancel)
+    {
+        // The default would resolve `..` in an id.
+        var verbatim = new UriCreationOptions { DangerousDisablePathAndQueryCanonicalization = true };
+        var uri = new Uri($"{(trust is null ? "http" : "https")}://{to.Address}{copy.Target}", verbatim);
+        var request = new HttpRequestMessage(copy.Method, uri) { Content = copy.Body is { } bytes ? new ReadOnlyMemoryContent(bytes) : null };
+        if (token != "") request.Headers.Authorization = new("Bearer", token);
+        // A balancer that decodes a path could make its id or name stand for another.
+        if (copy.Target.Contains('%')) request.Headers.TryAddWithoutValidation("lockstep-path", copy.Target.Split('?')[0]);
+        if (mark != "") request.Headers.TryAddWithoutValidation("lockstep-history", mark);
+        if (to.Identity != "") request.Headers.TryAddWithoutValidation(NodeHeader, $"{to.Node}@{to.Identity}");
+        if (to.Identity != "" && to.Node != "") request.Headers.TryAddWithoutValidation("lockstep-forward", "1");
+        if (to.Attempt != "") request.Headers.TryAddWithoutValidation(AttemptHeader, to.Attempt);
+        return (copy == Describe ? prober : Volatile.Read(ref pool)).SendAsync(request, cancel);
+    }
 
     /// <summary>What is not the API's own, such as a balancer's error page, leaves the request in doubt.</summary>
     public static async Task<Answer> ParseAsync(HttpResponseMessage response, CancellationToken cancel)
@@ -144,16 +112,18 @@ internal sealed partial class Transport : IDisposable
         return new("unknown", new("disconnected", $"HTTP {(int)response.StatusCode} came with no answer of Lockstep's", true));
     }
 
-    private HttpRequestMessage Request(string address, HttpMethod method, string target, ReadOnlyMemory<byte>? body)
+    private HttpMessageInvoker NewPool(TimeSpan lifetime) => new(new SocketsHttpHandler
     {
-        // The default would resolve `..` in an id.
-        var uri = new Uri($"{scheme}://{address}{target}", new UriCreationOptions { DangerousDisablePathAndQueryCanonicalization = true });
-        return new(method, uri) { Content = body is { } bytes ? new ReadOnlyMemoryContent(bytes) : null };
-    }
+        UseProxy = false,
+        UseCookies = false,
+        AllowAutoRedirect = false,
+        PooledConnectionLifetime = lifetime,
+        SslOptions = { CertificateChainPolicy = trust },
+    });
 
-    private static string HostAndPort(string endpoint, bool isSecure)
+    public string HostAndPort(string endpoint)
     {
-        if (!isSecure && endpoint.StartsWith("https://", StringComparison.Ordinal))
+        if (trust is null && endpoint.StartsWith("https://", StringComparison.Ordinal))
             throw new ArgumentException($"`{endpoint}` needs a CA: set LOCKSTEP_CA");
         var match = Endpoint().Match(endpoint);
         var isValid = match.Success && Uri.TryCreate($"http://{match.Groups[1]}", UriKind.Absolute, out _);
@@ -175,5 +145,10 @@ internal sealed partial class Transport : IDisposable
         return policy.CustomTrustStore.Count > 0 ? policy : throw new ArgumentException($"{caFile} holds no certificate");
     }
 
-    public void Dispose() => http.Dispose();
+    public void Dispose()
+    {
+        disposal.Cancel();
+        prober.Dispose();
+        DropIdleConnections();
+    }
 }

@@ -1,3 +1,5 @@
+using System.Buffers;
+using System.Net;
 using System.Runtime.CompilerServices;
 using System.Text.Json;
 
@@ -12,75 +14,99 @@ namespace Lockstep;
 /// <param name="Deleted">The keys that no longer exist.</param>
 public sealed record WatchUpdate(Data Prefix, long Epoch, bool Fresh, bool Stale, IReadOnlyList<Row> Rows, IReadOnlyList<Data> Deleted);
 
-/// <summary>Follows prefixes over server-sent events, and begins again at the next address when a stream fails.</summary>
+/// <summary>Follows prefixes over server-sent events, and begins again over the next link when a stream fails.</summary>
 internal static class Watch
 {
     private static readonly TimeSpan Silence = TimeSpan.FromSeconds(2);
     private const int MaxPauseMs = 400;
+    private const int ChunkBytes = 16 << 10;
 
-    public static async IAsyncEnumerable<WatchUpdate> FollowAsync(
-        Transport transport, Data[] prefixes, [EnumeratorCancellation] CancellationToken cancel)
+    public static async IAsyncEnumerable<WatchUpdate> FollowAsync(Links links, Data[] prefixes, [EnumeratorCancellation] CancellationToken cancel)
     {
-        var body = Json.Object(json => json.WriteList("prefixes", prefixes));
-        var current = new HashSet<Data>();
+        var request = new Copy(HttpMethod.Post, "/v1/watch", Json.Object(json => json.WriteList("prefixes", prefixes)));
+        var (current, seen) = (new HashSet<Data>(), links.Transport.Seen);
         while (true)
         {
-            var turn = transport.Turn;
-            await using (var events = EventsAsync(transport, transport.AddressAt(turn), body, cancel).GetAsyncEnumerator(cancel))
+            var (link, whyNone) = await links.FindAsync(long.MaxValue, cancel).ConfigureAwait(false);
+            var presented = seen.Mark;
+            await using (var events = EventsAsync(links, link ?? throw new RefusedException(whyNone), presented, request, cancel).GetAsyncEnumerator(cancel))
             {
-                while (await AdvancesAsync(events, cancel).ConfigureAwait(false))
+                while (await AdvancesAsync(events, links, link, cancel).ConfigureAwait(false) && seen.HearMark(events.Current.Text("history"), presented))
                 {
                     var (json, prefix) = (events.Current, Data.Parse(events.Current.Field("prefix")));
                     var isStale = json.Flag("stale");
                     _ = isStale ? current.Remove(prefix) : current.Add(prefix);
-                    transport.Seen.HearEpoch(json.Number("epoch"));
+                    seen.HearEpoch(json.Number("epoch"));
                     yield return new(prefix, json.Number("epoch"), json.Flag("fresh"), isStale, json.List("rows", Row.Parse), json.List("deleted", Data.Parse));
                 }
             }
             foreach (var prefix in current) yield return new(prefix, 0, false, true, [], []);
             current.Clear();
-            transport.Leave(turn);
             await Task.Delay(Random.Shared.Next(MaxPauseMs), cancel).ConfigureAwait(false);
         }
     }
 
-    /// <summary>False once the stream has ended, or failed in a way that another may not.</summary>
-    private static async ValueTask<bool> AdvancesAsync(IAsyncEnumerator<JsonElement> events, CancellationToken cancel)
+    /// <summary>False once the stream has ended, or failed in a way that another may not. Its link is then left.</summary>
+    private static async ValueTask<bool> AdvancesAsync(IAsyncEnumerator<JsonElement> events, Links links, Link link, CancellationToken cancel)
     {
         try
         {
-            return await events.MoveNextAsync().ConfigureAwait(false);
+            if (await events.MoveNextAsync().ConfigureAwait(false)) return true;
+            links.Leave(link, wasSilent: false);
         }
+        // A replica has only its own partition.
         catch (Exception error) when (error is HttpRequestException or IOException or JsonException or OperationCanceledException
-            or RefusedException { Reason.Retryable: true })
+            or ObjectDisposedException or RefusedException { Reason: { Retryable: true } or { Code: "wrong_partition" } })
         {
             cancel.ThrowIfCancellationRequested();
-            return false;
+            links.Leave(link, wasSilent: error is OperationCanceledException);
         }
+        catch (RefusedException error) when (error.Reason.Code == "history_changed")
+        {
+            // A copy of the cluster says that too.
+            links.Leave(link, wasSilent: false);
+            throw;
+        }
+        return false;
     }
 
     private static async IAsyncEnumerable<JsonElement> EventsAsync(
-        Transport transport, string address, ReadOnlyMemory<byte> body, [EnumeratorCancellation] CancellationToken cancel)
+        Links links, Link link, string mark, Copy request, [EnumeratorCancellation] CancellationToken cancel)
     {
-        using var silence = CancellationTokenSource.CreateLinkedTokenSource(cancel);
+        using var silence = CancellationTokenSource.CreateLinkedTokenSource(cancel, links.Transport.Disposal);
         silence.CancelAfter(Silence);
-        using var response = await transport.OpenAsync(address, "/v1/watch", body, silence.Token).ConfigureAwait(false);
+        using var response = await links.Transport.OpenAsync(link.Addressee(isNumbered: false), mark, request, silence.Token).ConfigureAwait(false);
+        // One node may still run the last release.
+        if (response.StatusCode == HttpStatusCode.NotFound && links.HasWatches) yield break;
         if (!response.IsSuccessStatusCode)
             throw new RefusedException((await Transport.ParseAsync(response, silence.Token).ConfigureAwait(false)).Reason);
-        using var lines = new StreamReader(await response.Content.ReadAsStreamAsync(silence.Token).ConfigureAwait(false));
-        while (await lines.ReadLineAsync(silence.Token).ConfigureAwait(false) is { } line)
+        await foreach (var line in LinesAsync(await response.Content.ReadAsStreamAsync(silence.Token).ConfigureAwait(false), silence).ConfigureAwait(false))
         {
-            if (line.StartsWith("data:", StringComparison.Ordinal))
-            {
-                var json = JsonSerializer.Deserialize<JsonElement>(line.AsSpan("data:".Length));
-                if (json.Has("ended")) throw new RefusedException(Reason.Parse(json.Field("ended")));
-                // Only the event `end` has no prefix.
-                if (!json.Has("prefix")) throw new RefusedException(Reason.Parse(json));
-                // The time that the caller takes over an update is not the server's silence.
-                silence.CancelAfter(Timeout.InfiniteTimeSpan);
-                yield return json;
-            }
+            if (!line.Span.StartsWith("data:"u8)) continue;
+            var json = JsonSerializer.Deserialize<JsonElement>(line.Span["data:".Length..]);
+            if (json.Has("ended")) throw new RefusedException(Reason.Parse(json.Field("ended")));
+            // Only the event `end` has no prefix.
+            yield return json.Has("prefix") ? json : throw new RefusedException(Reason.Parse(json));
+        }
+    }
+
+    /// <summary>Any byte is a sign of life, and the time that the caller takes over a line is not the server's silence.</summary>
+    private static async IAsyncEnumerable<ReadOnlyMemory<byte>> LinesAsync(Stream stream, CancellationTokenSource silence)
+    {
+        var (chunk, line) = (new byte[ChunkBytes], new ArrayBufferWriter<byte>());
+        while (true)
+        {
             silence.CancelAfter(Silence);
+            var rest = chunk.AsMemory(0, await stream.ReadAsync(chunk, silence.Token).ConfigureAwait(false));
+            silence.CancelAfter(Timeout.InfiniteTimeSpan);
+            if (rest.IsEmpty) yield break;
+            for (int end; (end = rest.Span.IndexOf((byte)'\n')) >= 0; rest = rest[(end + 1)..])
+            {
+                line.Write(rest.Span[..end]);
+                yield return line.WrittenMemory;
+                line = new();
+            }
+            line.Write(rest.Span);
         }
     }
 }

@@ -83,13 +83,15 @@ final class Conform {
 
     private Object follow(String prefix, Object wanted) throws InterruptedException {
         var view = views.computeIfAbsent(prefix, it -> new View(client.watch(it), new TreeMap<>()));
-        do {
+        for (var before = new ArrayList<>(); ; ) {
             var update = view.watch().next();
             if (update.fresh()) view.rows().clear();
             update.deleted().forEach(key -> view.rows().remove(key.toString()));
             update.rows().forEach(row -> view.rows().put(row.key().toString(), row.value().toString()));
-        } while (!view.rows().entrySet().stream().map(it -> List.of(it.getKey(), it.getValue())).toList().equals(wanted));
-        return Map.of("status", "committed");
+            var rows = view.rows().entrySet().stream().map(it -> List.of(it.getKey(), it.getValue())).toList();
+            if (!update.stale() && rows.equals(wanted)) return committed("before", before);
+            before.add(update.stale() ? "stale" : rows);
+        }
     }
 
     private Object load(int callers, Duration span) throws Exception {

@@ -2,8 +2,6 @@ package lockstep.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -68,12 +66,12 @@ public final class Data {
         return Operation.joined(head, List.of(tail));
     }
 
+    /** An escape takes six bytes, which would make a legal request too large. */
     Object toJson() {
-        try {
-            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-        } catch (CharacterCodingException notText) {
-            return Map.of("base64", Base64.getEncoder().encodeToString(bytes));
+        for (byte it : bytes) {
+            if (it < ' ' || it == '"' || it == '\\') return Map.of("base64", Base64.getEncoder().encodeToString(bytes));
         }
+        return toString();
     }
 
     static Data parse(Json json) {

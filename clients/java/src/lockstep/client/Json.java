@@ -57,7 +57,10 @@ record Json(Object value) {
         if (value instanceof Page page) return write(out, page.toJson());
         if (value instanceof String text) {
             out.append('"');
-            text.chars().forEach(it -> out.append(it < ' ' || it == '"' || it == '\\' ? "\\u%04x".formatted(it) : (char) it));
+            for (char it : text.toCharArray()) {
+                if (it < ' ' || it == '"' || it == '\\') out.append("\\u%04x".formatted((int) it));
+                else out.append(it);
+            }
             return out.append('"');
         }
         var separator = "";

@@ -32,10 +32,20 @@ final class Seen {
         return epoch;
     }
 
-    /** A late answer must not replace a mark that its sequencer has not checked. */
-    synchronized void hearMark(String heard, String presented) {
-        if (heard.length() <= EPOCH_DIGITS || heard.compareTo(mark) <= 0) return;
-        if (mark.equals(presented) || mark.substring(EPOCH_DIGITS).equals(heard.substring(EPOCH_DIGITS))) mark = heard;
+    static String branchOf(String mark) {
+        return mark.substring(Math.min(EPOCH_DIGITS, mark.length()));
+    }
+
+    synchronized void hearFirstMark(String heard) {
+        if (mark.isEmpty()) mark = heard;
+    }
+
+    /** False if the mark is of another branch, which may lack what the client has seen since the call presented its own. */
+    synchronized boolean hearMark(String heard, String presented) {
+        if (branchOf(heard).isEmpty()) return true;
+        boolean continues = mark.equals(presented) || branchOf(mark).equals(branchOf(heard));
+        if (continues && heard.compareTo(mark) > 0) mark = heard;
+        return continues;
     }
 
     synchronized void hearEpoch(long heard) {

@@ -14,124 +14,69 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** Single HTTP exchanges, and the addresses to have them with. */
+/** Single HTTP exchanges, and the connections that are kept for them. */
 final class Transport {
     /** A request but for its address. The body may be null. */
     record Copy(String method, String target, byte[] body) {}
 
-    private static final int DESCRIBE_TIMEOUT_MS = 5000;
-    private static final int DESCRIBE_INTERVAL_MS = 1000;
+    static final Copy DESCRIBE = new Copy("GET", "/v1/cluster", null);
+
     private static final Pattern ENDPOINT = Pattern.compile("(?:https?://)?([^/@?#]+:[0-9]+)/?");
     /** With this property, a failure to connect may follow a copy that the JDK has sent and does not report. */
     private static final boolean JDK_REPEATS = System.getProperty("jdk.httpclient.enableAllMethodRetry") != null;
 
     final Seen seen = new Seen();
-    final HttpClient http;
-    private final String scheme;
+    private final HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+    private final boolean isSecure;
     private final String token;
-    private final List<String> endpoints;
-    private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
-    private volatile List<String> addresses;
-    private volatile long describedAtMs;
-    /** Whether there is one address, and it is a proxy's. A second copy of a request is then of no use. */
-    volatile boolean isProxied;
-    volatile long requestTtlMs;
+    private volatile HttpClient http;
+    private volatile boolean keepsConnections;
 
-    Transport(String endpoints, Path caFile, String token) {
-        this.endpoints = Stream.of(endpoints.split(",")).map(it -> hostAndPort(it.strip(), caFile != null)).toList();
-        addresses = this.endpoints;
-        scheme = caFile == null ? "http://" : "https://";
+    Transport(Path caFile, String token) {
+        isSecure = caFile != null;
         // A token never travels in the clear.
-        this.token = caFile == null ? "" : token.replace("\ufeff", "").strip();
-        var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
-        http = (caFile == null ? builder : builder.sslContext(trusting(caFile))).build();
+        this.token = isSecure ? token.replace("\ufeff", "").strip() : "";
+        http = (isSecure ? builder.sslContext(trusting(caFile)) : builder).build();
     }
 
-    /** Pass it to {@link #leave} if the address that it stands for fails. */
-    int turn() {
-        return turn.get();
+    /** Java 17 cannot close a client, which keeps a thread until it is collected. So one that has kept nothing stays. */
+    void dropIdleConnections() {
+        if (!keepsConnections) return;
+        keepsConnections = false;
+        http = builder.build();
     }
 
-    String addressAt(int turn) {
-        var all = addresses;
-        return all.get(Math.floorMod(turn, all.size()));
-    }
-
-    /** Moves on to the next address, once for all the requests that this one has failed. */
-    void leave(int failed) {
-        // A sequencer may have moved to another machine.
-        if (turn.compareAndSet(failed, failed + 1) && !isProxied && Seen.nowMs() - describedAtMs > DESCRIBE_INTERVAL_MS) describe();
-    }
-
-    /** Learns the cluster from the first address that answers. Gives the reason if none does, and otherwise null. */
-    CompletableFuture<Reason> describe() {
-        describedAtMs = Seen.nowMs();
-        var failure = new CompletableFuture<Reason>();
-        var asks = Stream.concat(endpoints.stream(), Stream.of(addressAt(turn()))).distinct().map(address ->
-            exchange(address, new Copy("GET", "/v1/cluster", null), DESCRIBE_TIMEOUT_MS).thenApply(answer -> {
-                if (answer.body().has("nodes") && !failure.isDone()) {
-                    follow(address, answer.body());
-                    failure.complete(null);
-                }
-                var why = answer.reason();
-                return why.retryable() ? Reason.passing(why.code(), address + ": " + why.message()) : why;
-            })).toList();
-        CompletableFuture.allOf(asks.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
-            var reasons = asks.stream().map(CompletableFuture::join).toList();
-            var all = reasons.stream().map(Reason::message).collect(Collectors.joining("; "));
-            var unreachable = Reason.passing("unreachable", "cannot reach a cluster: " + all + ". Is it running, and is that its endpoint?");
-            failure.complete(reasons.stream().filter(it -> !it.retryable()).findFirst().orElse(unreachable));
-        });
-        return failure;
-    }
-
-    private void follow(String asked, Json cluster) {
-        var nodes = cluster.get("nodes").list(it -> it);
-        var listed = nodes.stream().map(it -> it.get("address").text()).collect(Collectors.toSet());
-        requestTtlMs = 1000 * cluster.get("request_ttl_s").number();
-        isProxied = endpoints.size() == 1 && listed.size() == 1;
-        // Any other address is a balancer's or a tunnel's, behind which the nodes may be out of reach.
-        if (isProxied || !listed.contains(asked)) return;
-        var sequencers = nodes.stream().filter(it -> it.has("lane")).map(it -> it.get("address").text());
-        addresses = Stream.concat(sequencers, endpoints.stream().filter(it -> !listed.contains(it))).distinct().sorted().toList();
-    }
-
-    HttpRequest.Builder request(String address, Copy copy) {
+    <T> CompletableFuture<HttpResponse<T>> send(String address, Map<String, String> headers, String mark, Copy copy, HttpResponse.BodyHandler<T> reader) {
         var body = copy.body() == null ? HttpRequest.BodyPublishers.noBody() : HttpRequest.BodyPublishers.ofByteArray(copy.body());
-        var request = HttpRequest.newBuilder(URI.create(scheme + address + copy.target())).method(copy.method(), body);
-        return token.isEmpty() ? request : request.header("authorization", "Bearer " + token);
+        var request = HttpRequest.newBuilder(URI.create((isSecure ? "https://" : "http://") + address + copy.target())).method(copy.method(), body);
+        headers.forEach(request::header);
+        // A balancer that decodes a path could make its id or name stand for another.
+        if (copy.target().contains("%")) request.header("lockstep-path", copy.target().split("\\?")[0]);
+        if (!mark.isEmpty()) request.header("lockstep-history", mark);
+        if (!token.isEmpty()) request.header("authorization", "Bearer " + token);
+        return http.sendAsync(request.build(), reader);
     }
 
-    /** Sends one copy. It never fails, and is refused only if it surely had no effect. */
-    CompletableFuture<Answer> exchange(String address, Copy copy, long patienceMs) {
+    /** Sends one copy. It never fails. Its own answer in place of a node's is a refusal only if nothing was sent. */
+    CompletableFuture<Answer> exchange(String address, Map<String, String> headers, Copy copy, long patienceMs) {
         var asked = Seen.Moment.now();
         var presented = seen.mark();
-        var request = request(address, copy);
-        if (!presented.isEmpty()) request.header("lockstep-history", presented);
-        var sent = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString(UTF_8));
-        return sent.thenApply(response -> {
-            boolean isReady = copy.target().equals("/readyz") && response.statusCode() == 200;
-            var answer = isReady ? new Answer("committed", "", "") : Answer.parse(response.statusCode(), response.body());
-            seen.hearMark(response.headers().firstValue("lockstep-history").orElse(""), presented);
-            seen.hearEpoch(answer.position().epoch());
-            // Only a sequencer that serves is sure to know the present time.
-            if (isReady || answer.body().has("position") || answer.isExpired()) {
-                seen.hearTime(response.headers().firstValueAsLong("lockstep-log-time-ms").orElse(0), asked);
-            }
-            return answer;
-        }).orTimeout(patienceMs, TimeUnit.MILLISECONDS).exceptionally(error -> {
+        var sent = send(address, headers, presented, copy, head -> {
+            long length = head.headers().firstValueAsLong("content-length").orElse(0);
+            // Behind a balancer, only a new connection can lead to another node.
+            if (length > 0 && (copy == DESCRIBE || head.statusCode() == 421 || head.statusCode() == 503)) return new LastBody(length);
+            keepsConnections = true;
+            return HttpResponse.BodySubscribers.ofString(UTF_8);
+        });
+        return sent.thenApply(response -> hear(copy, response, presented, asked)).orTimeout(patienceMs, TimeUnit.MILLISECONDS).exceptionally(error -> {
             sent.cancel(true);
             if (error instanceof TimeoutException) return new Answer("unknown", "timeout", "no answer came from " + address + " in time");
             var cause = error.getCause() == null ? error : error.getCause();
@@ -140,7 +85,21 @@ final class Transport {
         });
     }
 
-    private static String hostAndPort(String endpoint, boolean isSecure) {
+    private Answer hear(Copy copy, HttpResponse<String> response, String presented, Seen.Moment asked) {
+        boolean isReady = copy.target().equals("/readyz") && response.statusCode() == 200;
+        var answer = isReady ? new Answer("committed", "", "") : Answer.parse(response);
+        // A description is given whatever mark was presented.
+        if (copy == DESCRIBE) return answer;
+        seen.hearMark(response.headers().firstValue("lockstep-history").orElse(""), presented);
+        seen.hearEpoch(answer.position().epoch());
+        // Only a sequencer that serves is sure to know the present time.
+        if (isReady || answer.body().has("position") || answer.isExpired()) {
+            seen.hearTime(response.headers().firstValueAsLong("lockstep-log-time-ms").orElse(0), asked);
+        }
+        return answer;
+    }
+
+    String hostAndPort(String endpoint) {
         if (!isSecure && endpoint.startsWith("https://")) throw new IllegalArgumentException("`" + endpoint + "` needs a CA: set LOCKSTEP_CA");
         var match = ENDPOINT.matcher(endpoint);
         if (match.matches() && URI.create("http://" + match.group(1)).getHost() != null) return match.group(1);
