@@ -39,7 +39,7 @@ func Connect(ctx context.Context, endpoints string, config Config) (*Client, err
 	if err != nil {
 		return nil, err
 	}
-	routes, err := openRoutes(cluster, chooseWay(ctx, dial, endpoint, cluster))
+	routes, err := openRoutes(cluster, firstWay(ctx, dial, endpoint, cluster))
 	if err != nil {
 		return nil, err
 	}

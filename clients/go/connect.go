@@ -63,7 +63,7 @@ func (config Config) dialer(endpoints string) (dialer, error) {
 	}
 
 	reconnect := backoff.DefaultConfig
-	reconnect.BaseDelay, reconnect.MaxDelay = 100*time.Millisecond, time.Second
+	reconnect.BaseDelay, reconnect.MaxDelay = 100*time.Millisecond, 500*time.Millisecond
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),
 		// The variables for web proxies are not meant for a database, and the other clients ignore them.

@@ -91,6 +91,17 @@ func (all *replicas) follow(cluster *pb.Cluster) {
 	}
 }
 
+// hangUp has each replica dialled again when it is next needed.
+func (all *replicas) hangUp() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for at, r := range all.all {
+		if all.all[at] = (&replica{node: r.node}); r.conn != nil {
+			r.conn.Close()
+		}
+	}
+}
+
 // see must be called before the caller can learn of the position.
 func (all *replicas) see(at *pb.Position) {
 	for seen := all.seen.Load(); at.GetEpoch() > seen && !all.seen.CompareAndSwap(seen, at.Epoch); {
@@ -132,7 +143,7 @@ func readAtReplicas(ctx context.Context, rs *routes, request *pb.Request, answer
 	read.MinEpoch = &seen
 	partition, isOnOne := rs.topology.Load().onlyPartition(read)
 	for step := uint32(0); step < zones && isOnOne && time.Now().Before(answerBy); step++ {
-		r := rs.replicas.dialled(place{partition, (rs.replicas.zone + step) % zones}, rs.dial)
+		r := rs.replicas.dialled(place{partition, (rs.replicas.zone + step) % zones}, rs.way.Load().dial)
 		if r == nil {
 			continue
 		} else if r.conn.GetState() != connectivity.Ready {

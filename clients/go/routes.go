@@ -39,6 +39,8 @@ type route struct {
 	// These are guarded by routes.mu.
 	leader, behind, quiet bool
 	met                   met
+	// The name of the stranger that it has last met.
+	stranger string
 	// Whether it has said who it is over the present connection. Only then does it get requests.
 	isKnown bool
 	witness
@@ -52,7 +54,7 @@ type route struct {
 type routes struct {
 	// The description by which calls name the cluster.
 	cluster  atomic.Pointer[pb.Cluster]
-	dial     dialer
+	way      atomic.Pointer[way]
 	topology atomic.Pointer[topology]
 	time     *recentTime
 	// open is done once the client is closed.
@@ -70,6 +72,8 @@ type routes struct {
 	all map[string]*route
 	// Whether a sequencer of the client's own cluster has ever answered.
 	hasMetOwn bool
+	// The branch on which a sequencer has last served at its own address.
+	directBranch string
 	// How many replacements of machines all has followed.
 	replacements uint64
 	// A moving average of the time from sending a copy to its outcome.
@@ -82,9 +86,10 @@ type routes struct {
 	historyChanged *pb.Answer
 }
 
-func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
-	rs := &routes{history: cluster.History, dial: dial, time: newRecentTime(cluster.RequestTtlS), all: map[string]*route{}}
+func openRoutes(cluster *pb.Cluster, first way) (*routes, error) {
+	rs := &routes{history: cluster.History, time: newRecentTime(cluster.RequestTtlS), all: map[string]*route{}}
 	rs.cluster.Store(cluster)
+	rs.way.Store(&first)
 	rs.open, rs.stop = context.WithCancel(context.Background())
 	rs.agreed, rs.agree = context.WithCancel(context.Background())
 	if err := rs.follow(cluster); err != nil {
@@ -121,21 +126,45 @@ func (rs *routes) follow(cluster *pb.Cluster) error {
 		if !isSequencer || rs.open.Err() != nil || old != nil && old.node.Replacements >= node.Replacements {
 			continue
 		}
-		conn, err := rs.dial(node.Address)
-		if err != nil {
+		if err := rs.connect(node); err != nil {
 			return err
 		}
-		if old != nil {
-			old.conn.Close()
-		}
-		rs.all[node.Name] = &route{node: node, conn: conn, stub: pb.NewLockstepClient(conn)}
-		go rs.watch(rs.all[node.Name])
 	}
 	rs.replacements = replacements
 	if rs.open.Err() == nil {
 		rs.replicas.follow(cluster)
 	}
 	return nil
+}
+
+// connect replaces a sequencer's route. It needs routes.mu.
+func (rs *routes) connect(node *pb.Node) error {
+	conn, err := rs.way.Load().dial(node.Address)
+	if err != nil {
+		return err
+	}
+	if old := rs.all[node.Name]; old != nil {
+		old.conn.Close()
+	}
+	rs.all[node.Name] = &route{node: node, conn: conn, stub: pb.NewLockstepClient(conn)}
+	go rs.watch(rs.all[node.Name])
+	return nil
+}
+
+// take connects to every node by another way, unless the way has changed meanwhile.
+func (rs *routes) take(other way, former *way) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if rs.open.Err() != nil || !rs.way.CompareAndSwap(former, &other) {
+		return
+	}
+	// By this way, strangers may answer sooner than the cluster does.
+	rs.hasMetOwn = false
+	for _, r := range rs.all {
+		// Only a malformed address fails, which keeps the route that it had.
+		_ = rs.connect(r.node)
+	}
+	rs.replicas.hangUp()
 }
 
 func (rs *routes) keepOnly(nodes []*pb.Node) {
@@ -262,14 +291,16 @@ func (rs *routes) marked(ctx context.Context) (context.Context, string) {
 	return metadata.AppendToOutgoingContext(ctx, "lockstep-history", rs.history), rs.history
 }
 
-// hearMark keeps the greater mark. Another branch may lack what the client has seen since the call
-// presented checked.
-func (rs *routes) hearMark(heard, checked string) {
+// hearMark keeps the greater mark. It rejects one of another branch, which may lack what the client has
+// seen since the call presented checked.
+func (rs *routes) hearMark(heard, checked string) bool {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if heard > rs.history && (rs.history == checked || branchOf(rs.history) == branchOf(heard)) {
+	continues := heard == "" || rs.history == checked || branchOf(rs.history) == branchOf(heard)
+	if continues && heard > rs.history {
 		rs.history = heard
 	}
+	return continues
 }
 
 func branchOf(mark string) string {

@@ -4,7 +4,7 @@
 // the node that it is for, and any other refuses it. If the client's cluster has been rebuilt, its
 // caller must be told, and not kept waiting. The client takes strangers for such a successor if it
 // has once reached its own cluster, now reaches that nowhere, and finds strangers at two addresses
-// at least.
+// at least, or two of them behind an endpoint.
 
 package lockstep
 
@@ -35,7 +35,6 @@ const (
 	idleInterval      = 4 * time.Second
 	idleWindowDivisor = 16
 	statusTimeout     = 2 * time.Second
-	seekInterval      = time.Second
 )
 
 // met is who answered the last poll.
@@ -116,6 +115,9 @@ func (rs *routes) poll(r *route) {
 	if code := status.Code(err); code != codes.DeadlineExceeded {
 		r.isKnown = code == codes.OK || code == codes.Unauthenticated || r.isKnown && code != codes.Unavailable
 	}
+	if report.GetServing() && rs.way.Load().via == "" {
+		rs.directBranch = branchOf(report.Mark)
+	}
 	moved := report.GetReplacements() > rs.replacements || report.GetShapeVersion() > rs.topology.Load().version
 	rs.mu.Unlock()
 	// If this fails, the next status leads here again.
@@ -130,7 +132,10 @@ func (rs *routes) poll(r *route) {
 func (rs *routes) askOwn(ctx context.Context, r *route) (*pb.NodeStatus, met, error) {
 	var trailer metadata.MD
 	report, err := r.stub.GetStatus(metadata.AppendToOutgoingContext(ctx, "lockstep-brief", "1"), &pb.StatusRequest{}, grpc.Trailer(&trailer))
-	if strings.HasSuffix(strings.Join(trailer.Get(nodeHeader), ""), "@") {
+	if name := strings.Join(trailer.Get(nodeHeader), ""); strings.HasSuffix(name, "@") {
+		rs.mu.Lock()
+		defer rs.mu.Unlock()
+		r.stranger = name
 		return nil, metStranger, err
 	} else if err != nil {
 		return nil, metNobody, err
@@ -158,11 +163,18 @@ func (rs *routes) meet(r *route, who met) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r.met, rs.hasMetOwn = who, rs.hasMetOwn || who == metOwn
-	var count [metStranger + 1]int
-	for _, r := range rs.all {
-		count[r.met]++
+	strangers := map[string]bool{}
+	for name, r := range rs.all {
+		switch {
+		case r.met == metOwn:
+			return
+		case r.met == metStranger && rs.way.Load().via != "":
+			strangers[r.stranger] = true
+		case r.met == metStranger:
+			strangers[name] = true
+		}
 	}
-	if rs.hasMetOwn && count[metOwn] == 0 && count[metStranger] >= 2 {
+	if rs.hasMetOwn && len(strangers) >= 2 {
 		rs.historyChanged = verdict(pb.Status_STATUS_REFUSED, "history_changed", succeeded, false)
 	}
 }
@@ -186,29 +198,26 @@ func (rs *routes) named(ctx context.Context, name string) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, nodeHeader, name+"@"+identityOf(rs.cluster.Load()))
 }
 
-// seek asks the endpoints in turn where the sequencers are, for as long as none of them serves.
-func (rs *routes) seek(endpoints []string) {
-	for turn := 0; ; turn++ {
-		select {
-		case <-rs.open.Done():
-			return
-		case <-time.After(seekInterval):
-		}
-		if rs.isLost() {
-			if cluster, _, err := describe(rs.named(rs.open, ""), endpoints[turn%len(endpoints)], rs.dial); err == nil {
-				_ = rs.follow(cluster)
-			}
-		}
-	}
-}
-
+// isLost says whether no sequencer is known to serve.
 func (rs *routes) isLost() bool {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for _, r := range rs.all {
-		if !r.behind {
+		if !r.behind && r.isUsable() {
 			return false
 		}
 	}
 	return true
+}
+
+// unheard lists the sequencers that have not answered their last poll.
+func (rs *routes) unheard() (nodes []*pb.Node) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	for _, r := range rs.all {
+		if r.met != metOwn {
+			nodes = append(nodes, r.node)
+		}
+	}
+	return nodes
 }

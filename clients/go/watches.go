@@ -1,4 +1,5 @@
 // Watches. All of a client's share one call to a sequencer, which follows the replicas.
+// The call has a connection of its own, on which any byte is a sign of life.
 //
 // If that call fails, or a watch is not read, the watch is added again and so gets a fresh copy.
 
@@ -7,10 +8,12 @@ package lockstep
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -29,9 +32,9 @@ const (
 )
 
 var watchRefusals = map[codes.Code]string{
-	codes.PermissionDenied: "forbidden",
-	codes.Unauthenticated:  "unauthenticated",
-	codes.Unimplemented:    "invalid",
+	codes.PermissionDenied:   "forbidden",
+	codes.Unauthenticated:    "unauthenticated",
+	codes.FailedPrecondition: "history_changed",
 }
 
 // A WatchUpdate brings the rows under a watched prefix to the end of an epoch.
@@ -69,9 +72,14 @@ type Watch struct {
 	// These are guarded by hub.mu. The id is 0 unless the sequencer has the watch, or is about to.
 	id          uint64
 	isLive      bool
-	unread      []*pb.WatchUpdate
+	unread      []unreadUpdate
 	unreadBytes int
 	end         *pb.Reason
+}
+
+type unreadUpdate struct {
+	*pb.WatchUpdate
+	countedBytes int
 }
 
 type watchHub struct {
@@ -135,15 +143,30 @@ func (w *Watch) take() (*pb.WatchUpdate, *pb.Reason) {
 		return nil, w.end
 	}
 	update := w.unread[0]
-	w.unread[0], w.unread, w.unreadBytes = nil, w.unread[1:], w.unreadBytes-proto.Size(update)
-	return update, nil
+	w.unread[0], w.unread, w.unreadBytes = unreadUpdate{}, w.unread[1:], w.unreadBytes-update.countedBytes
+	return update.WatchUpdate, nil
 }
 
 func (w *Watch) put(update *pb.WatchUpdate) {
-	if w.isLive || !update.Stale {
-		w.unread, w.unreadBytes, w.isLive = append(w.unread, update), w.unreadBytes+proto.Size(update), !update.Stale
-		signal(w.changed)
+	if update.Stale && !w.isLive {
+		return
 	}
+	// One fresh copy is not counted, or the change behind a large one would cost another.
+	size := proto.Size(update)
+	if update.Fresh && !w.holdsCopy() {
+		size = 0
+	}
+	w.unread, w.unreadBytes, w.isLive = append(w.unread, unreadUpdate{update, size}), w.unreadBytes+size, !update.Stale
+	signal(w.changed)
+}
+
+func (w *Watch) holdsCopy() bool {
+	for _, it := range w.unread {
+		if it.Fresh {
+			return true
+		}
+	}
+	return false
 }
 
 func signal(to chan struct{}) {
@@ -187,14 +210,10 @@ func (h *watchHub) finish(w *Watch, why *pb.Reason) {
 func (h *watchHub) run() {
 	for failed := (*route)(nil); ; time.Sleep(watchRetryPause) {
 		var end *pb.Reason
-		if r := h.routes.forWatches(failed); r != nil {
-			err := status.Convert(h.call(r))
-			if code, isFinal := watchRefusals[err.Code()]; isFinal {
-				end = &pb.Reason{Code: code, Message: err.Message()}
-			}
-			failed = r
-		} else if refusal := h.routes.refusalOfHistory(); refusal != nil && h.routes.isLost() {
+		if refusal := h.routes.refusalOfHistory(); refusal != nil {
 			end = refusal.Reason
+		} else if r := h.routes.forWatches(failed); r != nil {
+			end, failed = h.refusal(status.Convert(h.call(r))), r
 		}
 		if h.routes.open.Err() != nil {
 			end = &pb.Reason{Code: "closed", Message: "the client has been closed"}
@@ -203,6 +222,19 @@ func (h *watchHub) run() {
 			return
 		}
 	}
+}
+
+// refusal is nil if another call may succeed.
+func (h *watchHub) refusal(err *status.Status) *pb.Reason {
+	code := watchRefusals[err.Code()]
+	// In a cluster that has watches, one node may still run the last release.
+	if err.Code() == codes.Unimplemented && !h.routes.replicas.takeBounds() {
+		code = "invalid"
+	}
+	if code == "" {
+		return nil
+	}
+	return &pb.Reason{Code: code, Message: err.Message()}
 }
 
 // startOver prepares the next call, and says whether one is needed.
@@ -227,13 +259,22 @@ func (h *watchHub) call(r *route) error {
 	defer sides.Wait()
 	ctx, cancel := context.WithCancel(h.routes.named(h.routes.open, r.node.Name))
 	defer cancel()
+	ctx, checked := h.routes.marked(ctx)
 	var silentBeats atomic.Int32
+	conn, err := h.routes.way.Load().dial(r.node.Address, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return heardConn{socket, &silentBeats}, err
+	}))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
 	go func() {
 		for ; ctx.Err() == nil && silentBeats.Add(1) <= watchMaxSilentBeats; time.Sleep(watchBeat) {
 		}
 		cancel()
 	}()
-	stream, err := pb.NewWatchesClient(r.conn).Watch(ctx)
+	stream, err := pb.NewWatchesClient(conn).Watch(ctx)
 	if err != nil {
 		return err
 	}
@@ -245,10 +286,22 @@ func (h *watchHub) call(r *route) error {
 	for {
 		message, err := stream.Recv()
 		silentBeats.Store(0)
-		if err != nil || !h.hear(message.Updates) {
+		if err != nil || !h.routes.hearMark(message.History, checked) || !h.hear(message.Updates) {
 			return err
 		}
 	}
+}
+
+// heardConn ends a silence with each byte, since a large message can take long on a slow link.
+type heardConn struct {
+	net.Conn
+	silentBeats *atomic.Int32
+}
+
+func (c heardConn) Read(into []byte) (int, error) {
+	count, err := c.Conn.Read(into)
+	c.silentBeats.Store(0)
+	return count, err
 }
 
 func (h *watchHub) send(ctx context.Context, stream pb.Watches_WatchClient) {

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import sys
+from collections.abc import AsyncIterator
 from dataclasses import astuple
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,7 @@ from typing import Any
 import lockstep
 
 Json = dict[str, Any]
+watches: dict[str, tuple[AsyncIterator[lockstep.WatchUpdate], dict[bytes, bytes]]] = {}
 
 
 async def main() -> None:
@@ -49,6 +51,8 @@ async def run(
             while fed < fields["count"]:
                 fed += len((await anext(feed)).transactions)
             return {"status": "committed", "fed": fed}
+        if op == "follow":
+            return await follow(client, **fields)
         if op == "look_up":
             found = await client.look_up(id or "", timeout=timeout)
             return {"status": "committed", "found": found and describe(found)}
@@ -58,6 +62,17 @@ async def run(
         return describe(await client.execute(operation(op, fields), id=id or None, timeout=timeout))
     except lockstep.Error as error:
         return describe(error)
+
+
+async def follow(client: lockstep.Client, prefix: str, until: list[list[str]]) -> Json:
+    updates, rows = watches.setdefault(prefix, (client.watch(prefix), {}))
+    before: list[object] = []
+    while True:
+        (update := await anext(updates)).apply_to(rows)
+        view = [[key.decode(), value.decode()] for key, value in sorted(rows.items())]
+        if not update.stale and view == until:
+            return {"status": "committed", "before": before}
+        before.append("stale" if update.stale else view)
 
 
 def operation(op: str, fields: Json) -> lockstep.Operation:

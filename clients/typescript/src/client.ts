@@ -20,7 +20,7 @@ import { Ids, now } from "./ids.js";
 import type { FeedRequest } from "./lockstep/v1/feed_pb.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { type ConnectOptions, describe, readAccess } from "./node.js";
-import { chooseWay } from "./one-address.js";
+import { firstWay } from "./one-address.js";
 import { build, count, encode, known, Read, refuseMore, text, Update } from "./operation.js";
 import type { Data, Operation, ReadKeys } from "./operation.js";
 import { chooseZone } from "./replicas.js";
@@ -60,7 +60,7 @@ export async function connect(
   ]);
   const [zone, asked] = [chooseZone(options.zone), now()];
   const [cluster, endpoint] = await describe(text(endpoints), access);
-  const way = await chooseWay(access, endpoint, cluster);
+  const way = await firstWay(access, endpoint, cluster);
   const ids = new Ids(cluster.requestTtlS, crc32);
   ids.hear(cluster.logTimeMs, asked);
   const routes = new Routes(cluster, way, ids, xxh3, zone);

@@ -17,6 +17,7 @@ const WINDOW_BYTES = 4 << 20;
 /** Node refuses new streams beyond this, and by default one large request would pass it. */
 const MAX_SESSION_MB = 1024;
 const REDIAL_AFTER_MS = 200;
+const HANG_UP_AFTER_MS = 500;
 /** Statuses are polled, so a connection that is silent for this long is dead. */
 const MAX_SILENCE_MS = 20_000;
 
@@ -59,7 +60,7 @@ export class Connection {
   /** Tells one connection to the address from the next. */
   dials = 0;
   readonly #origin: string;
-  readonly #authority: string;
+  readonly authority: string;
   readonly #place: { host: string; port: number };
   readonly #tls: (() => tls.SecureContext) | undefined;
   readonly #calls = new Set<Cancel>();
@@ -73,7 +74,7 @@ export class Connection {
       /^(?:\w+:\/\/)?([\w.-]+|\[[\da-f:.]+\]):(\d+)\/?$/i.exec(address.trim()) ?? [];
     if (!host || Number(port) > 0xffff) throw new Error("it is not HOST:PORT");
     this.#origin = new URL(`${secureContext ? "https" : "http"}://${host}:${port}`).origin;
-    this.#authority = `${host}:${port}`;
+    this.authority = `${host}:${port}`;
     this.#place = { host: host.replace(/[[\]]/g, ""), port: Number(port) };
     this.#tls = secureContext;
   }
@@ -115,7 +116,7 @@ export class Connection {
       stream = link.session.request({
         ":method": "POST",
         // Node's own lacks the brackets of an IPv6 address.
-        ":authority": this.#authority,
+        ":authority": this.authority,
         "content-type": "application/grpc",
         te: "trailers",
         ...headers,
@@ -141,10 +142,16 @@ export class Connection {
     return end;
   }
 
-  /** Fails the open calls. The next one dials again. */
+  /** When the last bytes of a reply came, whole or not. */
+  get heardMs(): number {
+    return this.#link?.heardMs ?? 0;
+  }
+
+  /** Fails the open calls, unless the connection is new. The next one dials again. */
   protected hangUp(): void {
-    this.#link?.socket.destroy();
-    this.#link?.session.destroy();
+    if (!this.#link || performance.now() - this.#link.dialledMs < HANG_UP_AFTER_MS) return;
+    this.#link.socket.destroy();
+    this.#link.session.destroy();
   }
 
   close(): void {

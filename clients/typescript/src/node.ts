@@ -33,7 +33,7 @@ export interface Access {
   tls?: () => SecureContext;
   authorization?: string;
   /** The one address at which every node is called, if their own are out of reach. */
-  via?: string;
+  via?: string | undefined;
 }
 
 export async function readAccess(options: ConnectOptions): Promise<Access> {
@@ -102,17 +102,20 @@ export class Node extends Connection {
     { timeoutMs, inBackground, headers = {} }: Asking,
   ): Promise<MessageShape<Output>> {
     const encoded = toBinary<Input>(method.input, create<Input>(method.input, request));
+    const isPoll = method.name === pb.Lockstep.method.getStatus.name;
+    // The node that forwards may be silent, cut off or of another cluster.
+    const mayRedial = this.#isForwarded && isPoll;
     return new Promise((resolve, reject) => {
       const timer = setTimeout(() => {
         reject(new CallError({ code: Code.DEADLINE_EXCEEDED, details: "no answer came in time" }));
         cancel();
-        // The silent node may be the one that forwards.
-        if (this.#isForwarded && method.name === pb.Lockstep.method.getStatus.name) this.hangUp();
+        if (mayRedial) this.hangUp();
       }, timeoutMs);
       if (inBackground) timer.unref();
       const cancel = this.send<Output>(method, encoded, headers, resolve, (ending) => {
         clearTimeout(timer);
         reject(new CallError(ending));
+        if (mayRedial && ending.code === Code.UNAVAILABLE) this.hangUp();
       });
     });
   }

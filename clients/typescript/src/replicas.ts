@@ -49,7 +49,7 @@ export class Replicas {
   readonly #dialled = new Map<string, Replica>();
 
   constructor(
-    private readonly access: Access,
+    private access: Access,
     private readonly xxh3: IHasher,
     readonly zone: number,
     private readonly listener: Listener,
@@ -71,15 +71,26 @@ export class Replicas {
     this.#cluster = cluster;
   }
 
+  /** Has each replica dialled by this way when it is next needed. */
+  take(way: Access): void {
+    this.access = way;
+    for (const { node } of this.#dialled.values()) node.close();
+    this.#dialled.clear();
+  }
+
   close(): void {
     this.follow(create(pb.ClusterSchema));
+  }
+
+  /** Whether the cluster is past the last release, and so has watches too. */
+  get takesBounds(): boolean {
+    return this.#cluster.boundedReads;
   }
 
   /** A copy of the read, with the bounds that it is to be sent with. */
   bound(read: pb.Read): pb.Read {
     // A cluster of the last release gives a strict answer, which keeps every bound.
-    const takesBounds = this.#cluster.boundedReads;
-    return takesBounds ? { ...read, minEpoch: this.#seen } : { ...read, maxAgeMs: undefined };
+    return this.takesBounds ? { ...read, minEpoch: this.#seen } : { ...read, maxAgeMs: undefined };
   }
 
   /** Gives undefined if a sequencer is to answer. */

@@ -27,6 +27,7 @@ import {
 import { type Ids, type Moment, now } from "./ids.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { type Access, CallError, describe, Node } from "./node.js";
+import { beats, isListed } from "./one-address.js";
 import { Outbox } from "./outbox.js";
 import { firstKey, homePartition } from "./placement.js";
 import { Replicas } from "./replicas.js";
@@ -41,7 +42,7 @@ const TROUBLED_INTERVAL_MS = 2000;
 const IDLE_INTERVAL_MS = 4000;
 const IDLE_WINDOW_DIVISOR = 16;
 const RECONNECT_INTERVAL_MS = 125;
-const SEEK_INTERVAL_MS = 1000;
+const SEEK_INTERVAL_MS = 500;
 // Every partition may be down, and those that are up may own no slots.
 const MAX_AVOIDED = 8;
 const MAX_DRAWS = 100;
@@ -67,10 +68,12 @@ export class Routes {
   historyChanged: pb.Answer | undefined;
   readonly ids: Ids;
   readonly replicas: Replicas;
-  readonly #access: Access;
+  #access: Access;
   readonly #xxh3: IHasher;
   #cluster: pb.Cluster;
   #hasMetOwn = false;
+  /** The branch on which a sequencer has last served at its own address. */
+  #directBranch = "";
   #shape: pb.Cluster;
   #all: Route[] = [];
   readonly #witnesses = new Witnesses(() => this.#all.map((it) => it.info.name));
@@ -173,40 +176,71 @@ export class Routes {
       const old = this.#all.find((route) => route.info.name === info.name);
       if (info.group.case !== "lane" || (old && old.info.replacements >= info.replacements))
         continue;
-      const route = this.#open(info, info.group.value);
-      old?.node.close();
-      this.#all = this.#all.filter((other) => other !== old);
-      // Ties go to the first, so clients that are mostly idle would all choose the same lane.
-      this.#all.splice(randomInt(this.#all.length + 1), 0, route);
-      void this.#watch(route);
+      this.#connect(info, info.group.value);
     }
     this.replicas.follow(cluster);
     this.#replacements = cluster.nodes.reduce((sum, info) => sum + info.replacements, 0);
   }
 
-  #open(info: pb.Node, lane: number): Route {
-    const node = new Node(info.address, this.#access, addresseeOf(info.name, this.#cluster));
+  /** A new connection to the node, by the present way. */
+  dial(info: pb.Node): Node {
+    return new Node(info.address, this.#access, addresseeOf(info.name, this.#cluster));
+  }
+
+  /** Replaces a sequencer's route. */
+  #connect(info: pb.Node, lane: number): void {
+    const node = this.dial(info);
     const outbox = new Outbox(node, {
       history: () => this.#history,
       hear: (answer, sent, checked) => this.#hear(route, answer, sent, checked),
     });
     const health = { leader: false, behind: false, quiet: false, silentSinceMs: 0 };
     const route: Route = { info, lane, node, outbox, met: "nobody", knownAtDial: -1, ...health };
-    return route;
+    const old = this.#all.find((it) => it.info.name === info.name);
+    old?.node.close();
+    this.#all = this.#all.filter((other) => other !== old);
+    // Ties go to the first, so clients that are mostly idle would all choose the same lane.
+    this.#all.splice(randomInt(this.#all.length + 1), 0, route);
+    void this.#watch(route);
   }
 
-  /** Asks the endpoints in turn where the sequencers are, while none of those serves. */
+  /**
+   * Asks the endpoints where the sequencers are, and tries every other way to them, for as long as
+   * none serves. No round waits for the one before it, which a silent address may hold up.
+   */
   async seek(endpoints: string[]): Promise<void> {
+    const direct = { ...this.#access, via: undefined };
     while (this.isOpen) {
-      for (const endpoint of endpoints) {
-        await sleep(SEEK_INTERVAL_MS, undefined, { ref: false });
-        if (!this.isOpen || this.#all.some((route) => !route.behind)) continue;
-        const addressee = addresseeOf("", this.#cluster);
-        await describe(endpoint, this.#access, { inBackground: true, addressee })
-          .then(([cluster]) => this.#follow(cluster))
+      await sleep(SEEK_INTERVAL_MS, undefined, { ref: false });
+      if (!this.#isLost()) continue;
+      void this.#try(direct);
+      for (const via of endpoints) {
+        describe(via, direct, { inBackground: true, addressee: addresseeOf("", this.#cluster) })
+          .then(async ([cluster]) => {
+            this.#follow(cluster);
+            // It may lead to a copy of the cluster, whose nodes would be all the witnesses.
+            const isOwn = ["", branchOf(cluster.history)].includes(this.#directBranch);
+            if (isOwn && !isListed(via, cluster)) await this.#try({ ...direct, via });
+          })
           .catch(() => {});
       }
     }
+  }
+
+  #isLost(): boolean {
+    return this.isOpen && !this.#all.some((route) => !route.behind && isUsable(route));
+  }
+
+  async #try(other: Access): Promise<void> {
+    const present = this.#access;
+    const nodes = this.#all.filter((it) => it.met !== "own").map((it) => it.info);
+    const probing = { cluster: this.#cluster, nodes, inBackground: true };
+    if (other.via === present.via || !(await beats(other, present, probing))) return;
+    if (this.#access !== present || !this.#isLost()) return;
+    // By this way, strangers may answer sooner than the cluster does.
+    [this.#access, this.#hasMetOwn] = [other, false];
+    this.replicas.take(other);
+    for (const { info, lane } of [...this.#all]) this.#connect(info, lane);
   }
 
   async #watch(route: Route): Promise<void> {
@@ -242,6 +276,7 @@ export class Routes {
       route.knownAtDial = dials;
       route.outbox.takeTicket(status.ticket);
       if (status.serving) this.ids.hear(status.logTimeMs, asked);
+      if (status.serving && !this.#access.via) this.#directBranch = branchOf(status.mark);
       const isResized = status.shapeVersion > this.#shape.shapeVersion;
       const isNew = isResized || isRestored(this.#cluster, status.founding);
       if (isNew || status.replacements > this.#replacements) {
@@ -263,8 +298,8 @@ export class Routes {
     let met: Met = "nobody";
     try {
       const status = await ownStatus(route.node, route.info.name, this.#cluster.id, isConfirmed);
-      met = status ? "own" : "stranger";
-      if (status) return status;
+      met = typeof status === "string" ? status : "own";
+      if (typeof status !== "string") return status;
     } finally {
       this.#meet(route, met);
     }
@@ -282,6 +317,11 @@ export class Routes {
   /** The greatest history mark that the client has been given. */
   get mark(): string {
     return this.#history;
+  }
+
+  /** Whether a mark may be taken from a call that presented `checked`. */
+  trusts(heard: string, checked: string): boolean {
+    return continues(this.#history, heard, checked);
   }
 
   /** `position` is the newest that comes with the mark. */
@@ -338,8 +378,12 @@ function rank(flaws: boolean[]): number {
   return flaws.reduce((sum, flaw) => 2 * sum + Number(flaw), 0);
 }
 
-/** The greater, unless it is of another branch, which may lack what has been seen since `checked`. */
+/** Another branch may lack what has been seen since `checked`. */
+function continues(kept: string, heard: string, checked: string): boolean {
+  return !heard || kept === checked || branchOf(kept) === branchOf(heard);
+}
+
+/** The greater, unless the one that is heard may not be trusted. */
 export function markToKeep(kept: string, heard: string, checked: string): string {
-  const continues = kept === checked || branchOf(kept) === branchOf(heard);
-  return continues && heard > kept ? heard : kept;
+  return continues(kept, heard, checked) && heard > kept ? heard : kept;
 }

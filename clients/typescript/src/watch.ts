@@ -1,5 +1,6 @@
 /**
  * Watches. All of a client's share one call to a sequencer, which follows the replicas.
+ * The call has a connection of its own, on which any byte is a sign of life.
  *
  * If that call fails, or a watch is not read, the watch is added again and so gets a fresh copy.
  */
@@ -23,7 +24,7 @@ const MESSAGE_REQUESTS = 1024;
 const REFUSALS = new Map<number | undefined, string>([
   [Code.PERMISSION_DENIED, "forbidden"],
   [Code.UNAUTHENTICATED, "unauthenticated"],
-  [Code.UNIMPLEMENTED, "invalid"],
+  [Code.FAILED_PRECONDITION, "history_changed"],
 ]);
 
 export interface WatchOptions {
@@ -56,11 +57,14 @@ class Inbox {
   put(update: WatchUpdate): void {
     if (update.stale && !this.#isLive) return;
     this.#isLive = !update.stale;
+    // One fresh copy is not counted, or the change behind a large one would cost another.
+    const isCounted = !update.fresh || this.unread.some((it) => it.fresh);
     this.unread.push(update);
+    this.wake();
+    if (!isCounted) return;
     this.unreadBytes += UPDATE_BYTES;
     for (const { key, value } of update.rows) this.unreadBytes += key.length + value.length;
     for (const key of update.deleted) this.unreadBytes += key.length;
-    this.wake();
   }
 }
 
@@ -141,10 +145,12 @@ export class Watches {
     this.#isRunning = true;
     for (let failed: Route | undefined; this.#inboxes.size > 0; await sleep(RETRY_PAUSE_MS)) {
       const route = routes.pickForWatches(failed);
-      let end = route ? undefined : routes.historyChanged;
-      if (route) {
+      let end = routes.historyChanged;
+      if (route && !end) {
         const { code, details } = await this.#call((failed = route));
-        const refusal = REFUSALS.get(code);
+        // In a cluster that has watches, one node may still run the last release.
+        const isTooOld = code === Code.UNIMPLEMENTED && !routes.replicas.takesBounds;
+        const refusal = isTooOld ? "invalid" : REFUSALS.get(code);
         if (refusal) end = final(refusal, details);
       }
       if (!routes.isOpen) end = final("closed", "the client has been closed");
@@ -157,22 +163,28 @@ export class Watches {
   }
 
   /** Ends when the call fails, or has no watches left. Its timer keeps the process alive. */
-  #call({ node }: Route): Promise<Ending> {
+  #call({ info }: Route): Promise<Ending> {
+    const routes = this.#routes;
+    const [node, checked] = [routes.dial(info), routes.mark];
     return new Promise((resolve) => {
-      let silentBeats = 0;
+      let [silentBeats, heardMs] = [0, 0];
       const beats = setInterval(() => {
-        if (++silentBeats > MAX_SILENT_BEATS || this.#inboxes.size === 0) cancel();
+        [silentBeats, heardMs] = [node.heardMs > heardMs ? 1 : silentBeats + 1, node.heardMs];
+        if (silentBeats > MAX_SILENT_BEATS || this.#inboxes.size === 0 || !routes.isOpen) cancel();
       }, BEAT_MS);
       const opened = (write: (message: Uint8Array) => void) => {
         [this.#write, this.#unsent] = [write, new Set(this.#inboxes.keys())];
         this.#send();
       };
-      const replied = ({ updates }: pb.WatchUpdates) => {
-        silentBeats = 0;
+      const replied = ({ updates, history }: pb.WatchUpdates) => {
+        if (node.isClosed || !routes.trusts(history, checked)) return cancel();
+        routes.hearMark(history, checked, undefined);
         for (const update of updates) this.#hear(update);
       };
-      const cancel = node.send(pb.Watches.method.watch, opened, {}, replied, (ending) => {
+      const headers = { "lockstep-history": checked };
+      const cancel = node.send(pb.Watches.method.watch, opened, headers, replied, (ending) => {
         clearInterval(beats);
+        node.close();
         this.#write = undefined;
         resolve(ending);
       });

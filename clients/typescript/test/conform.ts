@@ -10,6 +10,7 @@ import type {
   FeedTransaction,
   Operation,
   ReadKeys,
+  WatchUpdate,
 } from "../src/index.js";
 
 type Step = [verb: string, key: string, value: string];
@@ -23,6 +24,8 @@ interface Line extends ReadKeys, CallKeys {
   key: string;
   name: string;
   file: string;
+  prefix: string;
+  until: string[][];
   cursor: string;
   count: number;
   procedure: string;
@@ -47,7 +50,9 @@ async function run(client: Client, line: Line): Promise<object> {
       case "new_id":
         return { status, id: client.newId(line.key).toString() };
       case "feed":
-        return { status, ...(await follow(client, line)) };
+        return { status, ...(await feed(client, line)) };
+      case "follow":
+        return { status, before: await follow(client, line) };
       case "look_up": {
         const found = await client.lookUp(id ?? "", { timeoutMs });
         return { status, found: found ? describe(found) : null };
@@ -62,7 +67,23 @@ async function run(client: Client, line: Line): Promise<object> {
   }
 }
 
-async function follow(client: Client, { cursor, prefixes, count }: Line): Promise<object> {
+const watches = new Map<string, [AsyncIterator<WatchUpdate>, Map<string, string>]>();
+
+async function follow(client: Client, { prefix, until }: Line): Promise<unknown[]> {
+  const [updates, rows] = watches.get(prefix) ?? [client.watch(prefix), new Map<string, string>()];
+  watches.set(prefix, [updates, rows]);
+  for (const before: unknown[] = []; ;) {
+    const update = (await updates.next()).value as WatchUpdate;
+    if (update.fresh) rows.clear();
+    for (const { key, value } of update.rows) rows.set(key.toString(), value.toString());
+    for (const key of update.deleted) rows.delete(key.toString());
+    const view = [...rows].sort(([a], [b]) => (a < b ? -1 : 1));
+    if (!update.stale && JSON.stringify(view) === JSON.stringify(until)) return before;
+    before.push(update.stale ? "stale" : view);
+  }
+}
+
+async function feed(client: Client, { cursor, prefixes, count }: Line): Promise<object> {
   let fed = 0;
   let last: FeedTransaction | undefined;
   for await (const { transactions } of client.feed({ cursor, prefixes })) {

@@ -1,10 +1,13 @@
 //! Runs the shared cases through the Rust client. `clients/README.md` describes its lines.
 
-use std::{env, fs, io, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, env, fs, io, time::Duration};
 
-use futures::future::join_all;
-use lockstep_client::{Answer, Call, Client, Error, Range, Read, Request, Update};
+use futures::{StreamExt, future::join_all};
+use lockstep_client::{Answer, Call, Client, Error, Range, Read, Request, Update, Watch};
 use serde_json::{Value, json};
+
+/// Each watch and its rows, by prefix.
+type Views = RefCell<BTreeMap<String, (Watch, BTreeMap<Vec<u8>, Vec<u8>>)>>;
 
 #[tokio::main]
 async fn main() {
@@ -13,13 +16,15 @@ async fn main() {
         Err(error) => return println!("{}", json!({"error": error.to_string()})),
     };
     println!("{{}}");
+    let views = Views::default();
     for line in io::stdin().lines() {
         let requests: Vec<Value> = serde_json::from_str(&line.unwrap()).unwrap();
-        println!("{}", json!(join_all(requests.iter().map(|each| run(&client, each))).await));
+        let answers = join_all(requests.iter().map(|each| run(&client, &views, each))).await;
+        println!("{}", json!(answers));
     }
 }
 
-async fn run(client: &Client, fields: &Value) -> Value {
+async fn run(client: &Client, views: &Views, fields: &Value) -> Value {
     let list = |name: &str| fields[name].as_array().into_iter().flatten();
     let texts = |name: &str| list(name).map(text);
     let mut request: Request = match text(&fields["op"]) {
@@ -42,6 +47,7 @@ async fn run(client: &Client, fields: &Value) -> Value {
             let id = String::from_utf8(client.new_id(text(&fields["key"]))).unwrap();
             return json!({"status": "committed", "id": id});
         }
+        "follow" => return follow(client, views, text(&fields["prefix"]), &fields["until"]).await,
         "look_up" => Request::look_up(text(&fields["id"])),
         "read" => {
             let read =
@@ -79,6 +85,27 @@ async fn run(client: &Client, fields: &Value) -> Value {
             described["id"] = id.into();
             described
         }
+    }
+}
+
+async fn follow(client: &Client, views: &Views, prefix: &str, until: &Value) -> Value {
+    let known = views.borrow_mut().remove(prefix);
+    let (mut watch, mut rows) = known.unwrap_or_else(|| (client.watch(prefix), BTreeMap::new()));
+    let mut before = Vec::new();
+    loop {
+        let update = match watch.next().await.expect("it ends with an error") {
+            Ok(update) => update,
+            Err(Error::NotCommitted(answer)) => return describe(&answer),
+            Err(error) => panic!("{error}"),
+        };
+        update.apply_to(&mut rows);
+        let utf8 = String::from_utf8_lossy;
+        let view: Value = rows.iter().map(|(key, value)| json!([utf8(key), utf8(value)])).collect();
+        if !update.stale && view == *until {
+            views.borrow_mut().insert(prefix.into(), (watch, rows));
+            return json!({"status": "committed", "before": before});
+        }
+        before.push(if update.stale { "stale".into() } else { view });
     }
 }
 

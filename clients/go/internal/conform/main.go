@@ -8,6 +8,8 @@ import (
 	"io"
 	"log"
 	"os"
+	"reflect"
+	"sort"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +29,8 @@ type request struct {
 	WritePrefixes                       []string `json:"write_prefixes"`
 	Deposits                            []string
 	Ranges                              []lockstep.Range
+	Prefix                              string
+	Until                               [][2]string
 	Cursor                              string
 	Count                               int
 	Discover                            bool
@@ -87,6 +91,8 @@ func run(client *lockstep.Client, r request) object {
 			fed += len(page.Transactions)
 		}
 		return object{"status": "committed", "fed": fed}
+	case r.Op == "follow":
+		return follow(client, r)
 	case r.Op == "look_up":
 		found, err := client.LookUp(ctx, r.ID)
 		answer := object{"status": "committed", "found": nil}
@@ -105,6 +111,41 @@ func run(client *lockstep.Client, r request) object {
 		return unless(err, nil)
 	}
 	return committed(result)
+}
+
+type view struct {
+	watch *lockstep.Watch
+	rows  map[string][]byte
+}
+
+var views sync.Map
+
+func follow(client *lockstep.Client, r request) object {
+	known, exists := views.Load(r.Prefix)
+	if !exists {
+		known = view{client.Watch(r.Prefix), map[string][]byte{}}
+		views.Store(r.Prefix, known)
+	}
+	for it, before := known.(view), []any{}; ; {
+		update, err := it.watch.Next(context.Background())
+		if err != nil {
+			return unless(err, nil)
+		}
+		update.ApplyTo(it.rows)
+		rows := [][2]string{}
+		for key, value := range it.rows {
+			rows = append(rows, [2]string{key, string(value)})
+		}
+		sort.Slice(rows, func(a, b int) bool { return rows[a][0] < rows[b][0] })
+		switch {
+		case update.Stale:
+			before = append(before, "stale")
+		case reflect.DeepEqual(rows, r.Until):
+			return object{"status": "committed", "before": before}
+		default:
+			before = append(before, rows)
+		}
+	}
 }
 
 func (r request) operation() lockstep.Operation {

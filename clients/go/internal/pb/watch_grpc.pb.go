@@ -33,6 +33,8 @@ type WatchesClient interface {
 	//
 	// A message comes about four times a second, empty if need be. After 2 s of silence, UNAVAILABLE or
 	// RESOURCE_EXHAUSTED, call another node and add the watches again. Each then begins with a fresh copy.
+	//
+	// Present your history mark in the metadata `lockstep-history`. FAILED_PRECONDITION means that the cluster has lost it.
 	Watch(ctx context.Context, opts ...grpc.CallOption) (Watches_WatchClient, error)
 }
 
@@ -84,6 +86,8 @@ type WatchesServer interface {
 	//
 	// A message comes about four times a second, empty if need be. After 2 s of silence, UNAVAILABLE or
 	// RESOURCE_EXHAUSTED, call another node and add the watches again. Each then begins with a fresh copy.
+	//
+	// Present your history mark in the metadata `lockstep-history`. FAILED_PRECONDITION means that the cluster has lost it.
 	Watch(Watches_WatchServer) error
 	mustEmbedUnimplementedWatchesServer()
 }

@@ -10,7 +10,7 @@ from google.protobuf.message import Message
 
 from ._answer import Error, failure, refusal, verdict
 from ._node import CLOSED, Node, Reply, addressee_of, is_cancelled
-from ._routes import Route, Routes
+from ._routes import Routes
 from .v1 import lockstep_pb2 as pb
 from .v1.tokens_pb2 import ListTokensRequest, NewToken, Token, TokenList
 
@@ -74,9 +74,10 @@ async def serving_sequencer(
 ) -> tuple[Node, pb.NodeStatus]:
     """The first sequencer to say that it serves and has this history mark, and its status."""
 
-    async def until_serving(route: Route) -> tuple[Node, pb.NodeStatus]:
-        node, request = route.node, pb.StatusRequest()
-        while not node.is_closed:
+    async def until_serving(name: str) -> tuple[Node, pb.NodeStatus]:
+        # The route is replaced if the node moves, or the client takes another way.
+        while route := next((it for it in routes.sequencers() if it.info.name == name), None):
+            node, request = route.node, pb.StatusRequest()
             try:
                 with explained(REFUSALS | {grpc.StatusCode.FAILED_PRECONDITION: "history_changed"}):
                     status = await node.call(
@@ -96,7 +97,7 @@ async def serving_sequencer(
         raise refusal("closed", "the client has been closed")
     message = "no sequencer that serves could be reached"
     unreachable = failure(verdict(pb.STATUS_REFUSED, "unreachable", message))
-    asked = [asyncio.create_task(until_serving(route)) for route in routes.sequencers()]
+    asked = [asyncio.create_task(until_serving(it.info.name)) for it in routes.sequencers()]
     try:
         done, _ = await asyncio.wait(asked, timeout=timeout_s, return_when="FIRST_COMPLETED")
     finally:

@@ -24,7 +24,7 @@ from ._deliver import deliver
 from ._feed import Pages
 from ._ids import fresh_id, now
 from ._node import Access, describe
-from ._one_address import choose_way
+from ._one_address import first_way
 from ._operation import Data, Operation, Read, Update, build, encode, whole
 from ._replicas import choose_zone
 from ._routes import Routes
@@ -53,7 +53,7 @@ async def connect(
     _fork.check()
     access, zone, asked = Access(ca, token), choose_zone(zone), now()
     cluster, endpoint = await describe(endpoints, access)
-    routes = Routes(cluster, await choose_way(access, endpoint, cluster), endpoints, zone)
+    routes = Routes(cluster, await first_way(access, endpoint, cluster), endpoints, zone)
     routes.time.hear(cluster.log_time_ms, asked)
     return Client(routes)
 

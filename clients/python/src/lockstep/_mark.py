@@ -8,6 +8,10 @@ from .v1 import lockstep_pb2 as pb
 EPOCH_DIGITS = 16
 
 
+def branch_of(mark: str) -> str:
+    return mark[EPOCH_DIGITS:]
+
+
 @dataclass
 class Mark:
     text: str
@@ -17,7 +21,12 @@ class Mark:
     def see(self, position: pb.Position) -> None:
         self.seen = max(self.seen, position.epoch)
 
-    def hear(self, heard: str, checked: str) -> None:
-        """Another branch may lack what the client has seen since the call presented `checked`."""
-        if self.text == checked or self.text[EPOCH_DIGITS:] == heard[EPOCH_DIGITS:]:
+    def hear(self, heard: str, checked: str) -> bool:
+        """Rejects another branch, which may lack what the client has seen since `checked`."""
+        if (
+            continues := not heard
+            or self.text == checked
+            or branch_of(self.text) == branch_of(heard)
+        ):
             self.text = max(self.text, heard)
+        return continues

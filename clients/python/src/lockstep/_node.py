@@ -1,13 +1,14 @@
 """Reaching nodes: TLS, the token, and finding the cluster from any of them."""
 
 import asyncio
+import copy
 import os
 import re
-from collections.abc import AsyncIterable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterable, AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
 from operator import methodcaller
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 import grpc
 from google.protobuf.message import Message
@@ -15,6 +16,7 @@ from google.protobuf.message import Message
 from . import _fork
 from ._answer import failure, verdict
 from ._names import resolve
+from ._tap import tap
 from .v1 import feed_pb2 as feed_pb
 from .v1 import lockstep_pb2 as pb
 from .v1 import watch_pb2 as watch_pb
@@ -25,11 +27,13 @@ DESCRIBE_TIMEOUT_S = 5
 STATE_INTERVAL_S = 0.125
 NODE_HEADER = "lockstep-node"
 FORWARD_HEADER = "lockstep-forward"
+WATCH = "/lockstep.v1.Watches/Watch"
 CLOSED = "the connection was closed"
+UNANSWERED = (grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.UNAVAILABLE)
 OPTIONS = (
     ("grpc.max_receive_message_length", MAX_MESSAGE_BYTES),
     ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 1000),
+    ("grpc.max_reconnect_backoff_ms", 500),
     ("grpc.keepalive_time_ms", 10_000),
     # Or a new client would inherit an old one's wait before reconnecting.
     ("grpc.use_local_subchannel_pool", 1),
@@ -38,6 +42,7 @@ OPTIONS = (
 )
 
 Reply = TypeVar("Reply", bound=Message)
+WatchCall: TypeAlias = "grpc.aio.StreamStreamCall[watch_pb.WatchRequests, watch_pb.WatchUpdates]"
 
 
 class Access:
@@ -51,6 +56,11 @@ class Access:
         self.metadata = (("authorization", f"Bearer {token}"),) if token and ca else ()
         # The one address at which every node is called, if their own are out of reach.
         self.via: str | None = None
+
+    def through(self, endpoint: str | None) -> "Access":
+        way = copy.copy(self)
+        way.via = endpoint
+        return way
 
     def read_ca(self) -> bytes | None:
         """What the file holds now, or last held. None is for an open cluster."""
@@ -67,7 +77,7 @@ class Node:
 
     def __init__(self, address: str, access: Access, addressee: str | None = None) -> None:
         via = access.via if addressee and not addressee.startswith("@") else None
-        self._address, self._is_forwarded = bare(via or address), bool(via)
+        self.address, self._is_forwarded = bare(via or address), bool(via)
         self._access = access
         self._channel: grpc.aio.Channel | None = None
         # What the channel was made for: the places, and the CA.
@@ -86,7 +96,7 @@ class Node:
             return
         try:
             async with asyncio.timeout(timeout_s):
-                places = await resolve(self._address)
+                places = await resolve(self.address)
         except (OSError, ValueError) as error:
             if self._channel:
                 return  # The node may still be where it was.
@@ -100,7 +110,7 @@ class Node:
 
     def _open(self, target: str, ca: bytes | None) -> None:
         # The authority is also the name that the node's certificate must have.
-        options = (*OPTIONS, ("grpc.default_authority", self._address))
+        options = (*OPTIONS, ("grpc.default_authority", self.address))
         self._channel = channel = (
             grpc.aio.secure_channel(target, grpc.ssl_channel_credentials(ca), options)
             if ca is not None
@@ -186,8 +196,8 @@ class Node:
                 "Lockstep/GetStatus", request, pb.NodeStatus, timeout_s, is_brief=True
             )
         except grpc.aio.AioRpcError as error:
-            # The silent node may be the one that forwards, so the next poll dials again.
-            if self._is_forwarded and error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+            # The node that forwards may be silent, cut off or of another cluster, so dial again.
+            if self._is_forwarded and error.code() in UNANSWERED:
                 self._basis = None
             raise error.with_traceback(None) from None
         self._has_answered = True
@@ -200,14 +210,29 @@ class Node:
             "Feed/ReadFeed", request, feed_pb.FeedPage, timeout_s, history=history
         )
 
-    def watch(self) -> "grpc.aio.StreamStreamCall[watch_pb.WatchRequests, watch_pb.WatchUpdates]":
+    @asynccontextmanager
+    async def watch(self, history: str, heard: Callable[[], None]) -> AsyncIterator[WatchCall]:
+        """The one call of a new node, which ends with it. `heard` is called as bytes come."""
         serialize: Callable[[watch_pb.WatchRequests], bytes] = methodcaller("SerializeToString")
-        call = self._open_channel().stream_stream(
-            "/lockstep.v1.Watches/Watch",
-            serialize,
-            watch_pb.WatchUpdates.FromString,
-        )
-        return call(metadata=self._metadata)
+        try:
+            async with tap(self.address, heard) as place:
+                self._open(f"ipv4:{place}", self._access.read_ca())
+                yield self._open_channel().stream_stream(
+                    WATCH, serialize, watch_pb.WatchUpdates.FromString
+                )(metadata=(*self._metadata, ("lockstep-history", history)))
+        finally:
+            await self.close()
+
+    async def check_watching(self, history: str, timeout_s: float) -> None:
+        """Raises what a call for watches is refused with. It sends no watch, and ends its side."""
+        metadata = (*self._metadata, ("lockstep-history", history))
+        start: grpc.aio.UnaryStreamMultiCallable[bytes, bytes]
+        start = self._open_channel().unary_stream(WATCH)
+        call = start(b"", timeout=timeout_s, metadata=metadata)
+        try:
+            await call.read()
+        finally:
+            call.cancel()
 
     async def close(self) -> None:
         self.is_closed = True

@@ -94,6 +94,17 @@ class Replicas:
             if not is_same or self._listed.get(place) != former[place]:
                 self._spawn(self._dialled.pop(place).node.close())
 
+    def take(self, way: Access) -> None:
+        """Has each replica dialled by this way when it is next needed."""
+        self._access = way
+        while self._dialled:
+            self._spawn(self._dialled.popitem()[1].node.close())
+
+    @property
+    def takes_bounds(self) -> bool:
+        """Whether the cluster is past the last release, and so has watches too."""
+        return self._cluster.bounded_reads
+
     async def close(self) -> None:
         self._listed, dialled, self._dialled = {}, self._dialled.values(), {}
         await asyncio.gather(*(replica.node.close() for replica in dialled))
@@ -102,7 +113,7 @@ class Replicas:
         self, request: pb.Request, deadline: float, quiet_after_s: float
     ) -> pb.Answer | None:
         """Completes the bounds of a read. Gives None if a sequencer is to answer."""
-        if not self._cluster.bounded_reads:
+        if not self.takes_bounds:
             # A cluster of the last release gives a strict answer, which keeps every bound.
             request.read.ClearField("max_age_ms")
             return None

@@ -14,17 +14,25 @@ import random
 from collections.abc import Collection, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import cycle
 from time import monotonic
 
 import grpc
 
 from . import _fork
 from ._answer import Error, is_expired, is_outcome, verdict
-from ._identity import STATUS_TIMEOUT_S, SUCCEEDED, Met, are_successors, is_restored, own_status
+from ._identity import (
+    STATUS_TIMEOUT_S,
+    SUCCEEDED,
+    Met,
+    Stranger,
+    are_successors,
+    is_restored,
+    own_status,
+)
 from ._ids import Moment, RecentTime, fresh_id, now
-from ._mark import Mark
+from ._mark import Mark, branch_of
 from ._node import Access, Node, addressee_of, describe, unavailable
+from ._one_address import beats, is_listed
 from ._outbox import Outbox
 from ._placement import first_key, home_lane, home_partition
 from ._replicas import Replicas
@@ -42,7 +50,7 @@ STATUS_INTERVAL_S = 0.5
 TROUBLED_INTERVAL_S = 2.0
 IDLE_INTERVAL_S = 4.0
 IDLE_WINDOW_DIVISOR = 16
-SEEK_INTERVAL_S = 1.0
+SEEK_INTERVAL_S = 0.5
 # Every partition may be down, and those that are up may own no slots.
 MAX_AVOIDED = 8
 MAX_DRAWS = 100
@@ -53,7 +61,7 @@ class Route:
     info: pb.Node
     node: Node
     outbox: Outbox
-    met: Met = Met.NOBODY
+    met: Met | Stranger = Met.NOBODY
     is_known: bool = False
     """Whether it has said who it is over the present connection. Only then is it used."""
     leader: bool = False
@@ -87,6 +95,8 @@ class Routes:
         # A moving average of the time from sending a copy to its outcome.
         self._usual_wait_s = 0.0
         self._used_at = 0.0
+        # The branch on which a sequencer has last served at its own address.
+        self._direct_branch = ""
         self._witnesses = Witnesses()
         self.mark = Mark(cluster.history)
         self.replicas = Replicas(access, self.mark, zone, self.spawn)
@@ -126,16 +136,21 @@ class Routes:
         for info in random.sample(list(cluster.nodes), len(cluster.nodes)):
             old = self._all.get(info.name)
             if info.HasField("lane") and (not old or old.info.replacements < info.replacements):
-                self._all[info.name] = route = self._open(info)
-                self.spawn(self._watch(route))
+                self._connect(info)
 
-    def _open(self, info: pb.Node) -> Route:
+    def dial(self, info: pb.Node) -> Node:
+        """A new connection to the node, by the present way."""
+        return Node(info.address, self.access, addressee_of(info.name, self._cluster))
+
+    def _connect(self, info: pb.Node) -> None:
+        """Replaces a sequencer's route."""
+
         def hear(answer: pb.Answer, sent: Moment) -> None:
             self._hear(route, answer, sent)
 
-        node = Node(info.address, self.access, addressee_of(info.name, self._cluster))
-        route = Route(info, node, Outbox(node, self.mark, hear))
-        return route
+        node = self.dial(info)
+        self._all[info.name] = route = Route(info, node, Outbox(node, self.mark, hear))
+        self.spawn(self._watch(route))
 
     def spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         """The task is cancelled when the client closes."""
@@ -144,14 +159,37 @@ class Routes:
         return watcher
 
     async def _seek(self, endpoints: str) -> None:
-        """Asks the endpoints in turn where the sequencers are, while none of those serves."""
-        for endpoint in cycle(endpoints.split(",")):
+        """Asks the endpoints for the sequencers, and tries every other way, while none serves."""
+        direct = self.access.through(None)
+
+        async def ask(endpoint: str) -> None:
+            with suppress(Error):
+                cluster, via = await describe(endpoint, direct, addressee_of("", self._cluster))
+                self._follow(cluster)
+                # It may lead to a copy of the cluster, whose nodes would be all the witnesses.
+                is_own = self._direct_branch in ("", branch_of(cluster.history))
+                if is_own and not is_listed(via, cluster):
+                    await self._try(direct.through(via))
+
+        while True:
             await asyncio.sleep(SEEK_INTERVAL_S)
-            if all(route.behind for route in self._all.values()):
-                with suppress(Error):
-                    any_node = addressee_of("", self._cluster)
-                    cluster, _ = await describe(endpoint, self.access, any_node)
-                    self._follow(cluster)
+            # No round waits for the one before it, which a silent address may hold up.
+            if self._is_lost():
+                for work in self._try(direct), *map(ask, endpoints.split(",")):
+                    self.spawn(work)
+
+    def _is_lost(self) -> bool:
+        return self.open and not any(it.is_usable and not it.behind for it in self._all.values())
+
+    async def _try(self, other: Access) -> None:
+        present, unheard = self.access, [it.info for it in self.sequencers() if it.met != Met.OWN]
+        is_better = other.via != present.via and await beats(other, present, self._cluster, unheard)
+        if is_better and self.access is present and self._is_lost():
+            # By this way, strangers may answer sooner than the cluster does.
+            self.access, self._has_met_own = other, False
+            self.replicas.take(other)
+            for route in self.sequencers():
+                self._connect(route.info)
 
     async def _watch(self, route: Route) -> None:
         try:
@@ -183,6 +221,8 @@ class Routes:
             route.outbox.take_ticket(status.ticket)
             if status.serving:
                 self.time.hear(status.log_time_ms, asked)
+            if status.serving and not self.access.via:
+                self._direct_branch = branch_of(status.mark)
             is_resized = status.shape_version > self._shape_version
             is_new = is_resized or is_restored(self._cluster, status.founding)
             if is_new or status.replacements > self._replacements:
@@ -202,15 +242,15 @@ class Routes:
         except grpc.aio.AioRpcError:
             self._meet(route, Met.NOBODY)
             raise
-        self._meet(route, Met.STRANGER if status is None else Met.OWN)
-        if status is not None:
+        self._meet(route, status if isinstance(status, Stranger) else Met.OWN)
+        if not isinstance(status, Stranger):
             return status
         raise unavailable("a node of another cluster answers at its address")
 
     async def check_witnesses(self, route: Route, status: pb.NodeStatus) -> None:
         await self._witnesses.check(route.node, route.info.name, status, self._all)
 
-    def _meet(self, route: Route, met: Met) -> None:
+    def _meet(self, route: Route, met: Met | Stranger) -> None:
         route.met = met
         self._has_met_own |= met is Met.OWN
         if self._has_met_own and are_successors([it.met for it in self._all.values()]):

@@ -1,4 +1,5 @@
 """Watches. All of a client's share one call to a sequencer, which follows the replicas.
+The call has a connection of its own, on which any byte is a sign of life.
 
 If that call fails, or a watch is not read, the watch is added again and so gets a fresh copy.
 """
@@ -15,7 +16,7 @@ from itertools import count, islice
 import grpc
 
 from ._answer import failure, refusal
-from ._node import is_cancelled
+from ._node import Node, WatchCall, is_cancelled
 from ._routes import Route, Routes
 from .v1 import lockstep_pb2 as pb
 from .v1 import watch_pb2 as watch_pb
@@ -30,7 +31,7 @@ MESSAGE_REQUESTS = 1024
 REFUSALS = {
     grpc.StatusCode.PERMISSION_DENIED: "forbidden",
     grpc.StatusCode.UNAUTHENTICATED: "unauthenticated",
-    grpc.StatusCode.UNIMPLEMENTED: "invalid",
+    grpc.StatusCode.FAILED_PRECONDITION: "history_changed",
 }
 
 
@@ -68,7 +69,9 @@ class Inbox:
     changed: asyncio.Event = field(default_factory=asyncio.Event)
 
     def put(self, update: WatchUpdate, size_bytes: int) -> None:
-        self.received_bytes += size_bytes
+        # One fresh copy is not counted, or the change behind a large one would cost another.
+        if not update.fresh or any(it.fresh for it, _ in self.unread):
+            self.received_bytes += size_bytes
         self.unread.append((update, self.received_bytes))
         self.is_live = not update.stale
         self.changed.set()
@@ -119,12 +122,15 @@ class Hub:
     async def _run(self) -> None:
         failed = None
         while self._inboxes:
-            if route := self._pick(failed):
-                await self._call(failed := route)
+            if lost := self.routes.history_changed:
+                self._end_all(lost.reason.code, lost.reason.message)
+            elif route := self._pick(failed):
+                failed, checked = route, self.routes.mark.text
+                node = self.routes.dial(route.info)
+                async with node.watch(checked, self._end_silence) as call:
+                    await self._keep(node, call, checked)
                 for inbox in self._inboxes.values():
                     inbox.lose_contact()
-            elif lost := self.routes.history_changed:
-                self._end_all(lost.reason.code, lost.reason.message)
             await asyncio.sleep(RETRY_PAUSE_S)
         self._is_running = False
 
@@ -135,12 +141,16 @@ class Hub:
 
         return min((it for it in self.routes.sequencers() if it.is_usable), key=cost, default=None)
 
-    async def _call(self, route: Route) -> None:
+    def _end_silence(self) -> None:
+        self._silent_beats = 0
+
+    async def _keep(self, node: Node, call: WatchCall, checked: str) -> None:
         """Ends when the call fails, or has no watches left."""
         self._unsent = {id: inbox.prefix for id, inbox in self._inboxes.items()}
         self._silent_beats = 0
-        call = route.node.watch()
-        sides = [asyncio.create_task(it) for it in (self._send(call), self._receive(call))]
+        sides = [
+            asyncio.create_task(it) for it in (self._send(call), self._receive(node, call, checked))
+        ]
         try:
             while self._inboxes and self._silent_beats < MAX_SILENT_BEATS and not sides[1].done():
                 self._silent_beats += 1
@@ -151,9 +161,7 @@ class Hub:
                 side.cancel()
             await asyncio.gather(*sides, return_exceptions=True)
 
-    async def _send(
-        self, call: "grpc.aio.StreamStreamCall[watch_pb.WatchRequests, watch_pb.WatchUpdates]"
-    ) -> None:
+    async def _send(self, call: WatchCall) -> None:
         while True:
             self._has_unsent.clear()
             message = watch_pb.WatchRequests()
@@ -164,17 +172,29 @@ class Hub:
                     message.requests.add(id=id, prefix=prefix)
             await (call.write(message) if message.requests else self._has_unsent.wait())
 
-    async def _receive(
-        self, call: "grpc.aio.StreamStreamCall[watch_pb.WatchRequests, watch_pb.WatchUpdates]"
-    ) -> None:
+    async def _hear_all(self, node: Node, call: WatchCall, checked: str) -> None:
         try:
             async for message in call:
-                self._silent_beats = 0
+                if not self.routes.mark.hear(message.history, checked):
+                    return
                 for update in message.updates:
                     self._hear(update)
         except grpc.aio.AioRpcError as error:
-            if code := REFUSALS.get(error.code()):
-                self._end_all(code, error.details() or "upgrade the cluster to watch")
+            if error.code() != grpc.StatusCode.CANCELLED:
+                raise
+            # HAProxy resets a refused call whose requests are open, and grpcio drops the reason.
+            await node.check_watching(checked, BEAT_S * MAX_SILENT_BEATS)
+
+    async def _receive(self, node: Node, call: WatchCall, checked: str) -> None:
+        try:
+            await self._hear_all(node, call, checked)
+        except grpc.aio.AioRpcError as error:
+            # In a cluster that has watches, one node may still run the last release.
+            is_unknown = error.code() == grpc.StatusCode.UNIMPLEMENTED
+            if is_unknown and not self.routes.replicas.takes_bounds:
+                self._end_all("invalid", "upgrade the cluster to watch")
+            elif code := REFUSALS.get(error.code()):
+                self._end_all(code, error.details() or code)
         except asyncio.CancelledError:
             if is_cancelled():
                 raise

@@ -10,7 +10,7 @@ import asyncio
 from collections.abc import Collection
 
 from ._identity import STATUS_TIMEOUT_S
-from ._mark import EPOCH_DIGITS
+from ._mark import branch_of
 from ._node import Node, unavailable
 from .v1 import lockstep_pb2 as pb
 
@@ -30,7 +30,7 @@ class Witnesses:
     def _note(self, name: str, status: pb.NodeStatus, sequencers: Collection[str]) -> None:
         self._heard[name] = status.mark, status.epoch_voter
         self._heard = {it: self._heard[it] for it in sorted(sequencers) if it in self._heard}
-        votes = [mark[EPOCH_DIGITS:] for mark, is_member in self._heard.values() if is_member]
+        votes = [branch_of(mark) for mark, is_member in self._heard.values() if is_member]
         # A member of 0.2.0 agrees with every branch.
         most = max((sum(it in ("", branch) for it in votes) for branch in votes), default=0)
         if 2 * most > min(len(sequencers), MAX_MEMBERS):
@@ -56,7 +56,7 @@ class Witnesses:
             raise unavailable("most members of the epoch log have not been heard")
         marks = (it for other, (it, _) in self._heard.items() if it and other != name)
         others = list(marks)[:MAX_WITNESSES]
-        if mark and any(it[EPOCH_DIGITS:] != mark[EPOCH_DIGITS:] for it in others):
+        if mark and any(branch_of(it) != branch_of(mark) for it in others):
             brief, shown = pb.StatusRequest(time_only=True), ",".join(others)
             await node.call(
                 "Lockstep/GetStatus", brief, pb.NodeStatus, STATUS_TIMEOUT_S, witnesses=shown

@@ -16,7 +16,7 @@ _sym_db = _symbol_database.Default()
 from lockstep.v1 import lockstep_pb2 as lockstep_dot_v1_dot_lockstep__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17lockstep/v1/watch.proto\x12\x0blockstep.v1\x1a\x1alockstep/v1/lockstep.proto\"<\n\rWatchRequests\x12+\n\x08requests\x18\x01 \x03(\x0b\x32\x19.lockstep.v1.WatchRequest\"H\n\x0cWatchRequest\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x10\n\x06prefix\x18\x02 \x01(\x0cH\x00\x12\x10\n\x06\x63\x61ncel\x18\x03 \x01(\x08H\x00\x42\x08\n\x06\x61\x63tion\"9\n\x0cWatchUpdates\x12)\n\x07updates\x18\x01 \x03(\x0b\x32\x18.lockstep.v1.WatchUpdate\"\x9c\x01\n\x0bWatchUpdate\x12\x0b\n\x03ids\x18\x01 \x03(\x04\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\r\n\x05\x66resh\x18\x03 \x01(\x08\x12\r\n\x05stale\x18\x04 \x01(\x08\x12\"\n\x05\x65nded\x18\x05 \x01(\x0b\x32\x13.lockstep.v1.Reason\x12\x1e\n\x04rows\x18\x06 \x03(\x0b\x32\x10.lockstep.v1.Row\x12\x0f\n\x07\x64\x65leted\x18\x07 \x03(\x0c\x32M\n\x07Watches\x12\x42\n\x05Watch\x12\x1a.lockstep.v1.WatchRequests\x1a\x19.lockstep.v1.WatchUpdates(\x01\x30\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17lockstep/v1/watch.proto\x12\x0blockstep.v1\x1a\x1alockstep/v1/lockstep.proto\"<\n\rWatchRequests\x12+\n\x08requests\x18\x01 \x03(\x0b\x32\x19.lockstep.v1.WatchRequest\"H\n\x0cWatchRequest\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x10\n\x06prefix\x18\x02 \x01(\x0cH\x00\x12\x10\n\x06\x63\x61ncel\x18\x03 \x01(\x08H\x00\x42\x08\n\x06\x61\x63tion\"J\n\x0cWatchUpdates\x12)\n\x07updates\x18\x01 \x03(\x0b\x32\x18.lockstep.v1.WatchUpdate\x12\x0f\n\x07history\x18\x02 \x01(\t\"\x9c\x01\n\x0bWatchUpdate\x12\x0b\n\x03ids\x18\x01 \x03(\x04\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\r\n\x05\x66resh\x18\x03 \x01(\x08\x12\r\n\x05stale\x18\x04 \x01(\x08\x12\"\n\x05\x65nded\x18\x05 \x01(\x0b\x32\x13.lockstep.v1.Reason\x12\x1e\n\x04rows\x18\x06 \x03(\x0b\x32\x10.lockstep.v1.Row\x12\x0f\n\x07\x64\x65leted\x18\x07 \x03(\x0c\x32M\n\x07Watches\x12\x42\n\x05Watch\x12\x1a.lockstep.v1.WatchRequests\x1a\x19.lockstep.v1.WatchUpdates(\x01\x30\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -28,9 +28,9 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_WATCHREQUEST']._serialized_start=130
   _globals['_WATCHREQUEST']._serialized_end=202
   _globals['_WATCHUPDATES']._serialized_start=204
-  _globals['_WATCHUPDATES']._serialized_end=261
-  _globals['_WATCHUPDATE']._serialized_start=264
-  _globals['_WATCHUPDATE']._serialized_end=420
-  _globals['_WATCHES']._serialized_start=422
-  _globals['_WATCHES']._serialized_end=499
+  _globals['_WATCHUPDATES']._serialized_end=278
+  _globals['_WATCHUPDATE']._serialized_start=281
+  _globals['_WATCHUPDATE']._serialized_end=437
+  _globals['_WATCHES']._serialized_start=439
+  _globals['_WATCHES']._serialized_end=516
 # @@protoc_insertion_point(module_scope)

@@ -24,10 +24,12 @@ class WatchRequest(_message.Message):
     def __init__(self, id: _Optional[int] = ..., prefix: _Optional[bytes] = ..., cancel: _Optional[bool] = ...) -> None: ...
 
 class WatchUpdates(_message.Message):
-    __slots__ = ("updates",)
+    __slots__ = ("updates", "history")
     UPDATES_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
     updates: _containers.RepeatedCompositeFieldContainer[WatchUpdate]
-    def __init__(self, updates: _Optional[_Iterable[_Union[WatchUpdate, _Mapping]]] = ...) -> None: ...
+    history: str
+    def __init__(self, updates: _Optional[_Iterable[_Union[WatchUpdate, _Mapping]]] = ..., history: _Optional[str] = ...) -> None: ...
 
 class WatchUpdate(_message.Message):
     __slots__ = ("ids", "epoch", "fresh", "stale", "ended", "rows", "deleted")

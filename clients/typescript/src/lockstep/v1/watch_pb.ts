@@ -13,8 +13,12 @@ import type { Message } from "@bufbuild/protobuf";
 /**
  * Describes the file lockstep/v1/watch.proto.
  */
-export const file_lockstep_v1_watch: GenFile = /*@__PURE__*/
-  fileDesc("Chdsb2Nrc3RlcC92MS93YXRjaC5wcm90bxILbG9ja3N0ZXAudjEiPAoNV2F0Y2hSZXF1ZXN0cxIrCghyZXF1ZXN0cxgBIAMoCzIZLmxvY2tzdGVwLnYxLldhdGNoUmVxdWVzdCJICgxXYXRjaFJlcXVlc3QSCgoCaWQYASABKAQSEAoGcHJlZml4GAIgASgMSAASEAoGY2FuY2VsGAMgASgISABCCAoGYWN0aW9uIjkKDFdhdGNoVXBkYXRlcxIpCgd1cGRhdGVzGAEgAygLMhgubG9ja3N0ZXAudjEuV2F0Y2hVcGRhdGUinAEKC1dhdGNoVXBkYXRlEgsKA2lkcxgBIAMoBBINCgVlcG9jaBgCIAEoBBINCgVmcmVzaBgDIAEoCBINCgVzdGFsZRgEIAEoCBIiCgVlbmRlZBgFIAEoCzITLmxvY2tzdGVwLnYxLlJlYXNvbhIeCgRyb3dzGAYgAygLMhAubG9ja3N0ZXAudjEuUm93Eg8KB2RlbGV0ZWQYByADKAwyTQoHV2F0Y2hlcxJCCgVXYXRjaBIaLmxvY2tzdGVwLnYxLldhdGNoUmVxdWVzdHMaGS5sb2Nrc3RlcC52MS5XYXRjaFVwZGF0ZXMoATABYgZwcm90bzM", [file_lockstep_v1_lockstep]);
+export const file_lockstep_v1_watch: GenFile =
+  /*@__PURE__*/
+  fileDesc(
+    "Chdsb2Nrc3RlcC92MS93YXRjaC5wcm90bxILbG9ja3N0ZXAudjEiPAoNV2F0Y2hSZXF1ZXN0cxIrCghyZXF1ZXN0cxgBIAMoCzIZLmxvY2tzdGVwLnYxLldhdGNoUmVxdWVzdCJICgxXYXRjaFJlcXVlc3QSCgoCaWQYASABKAQSEAoGcHJlZml4GAIgASgMSAASEAoGY2FuY2VsGAMgASgISABCCAoGYWN0aW9uIkoKDFdhdGNoVXBkYXRlcxIpCgd1cGRhdGVzGAEgAygLMhgubG9ja3N0ZXAudjEuV2F0Y2hVcGRhdGUSDwoHaGlzdG9yeRgCIAEoCSKcAQoLV2F0Y2hVcGRhdGUSCwoDaWRzGAEgAygEEg0KBWVwb2NoGAIgASgEEg0KBWZyZXNoGAMgASgIEg0KBXN0YWxlGAQgASgIEiIKBWVuZGVkGAUgASgLMhMubG9ja3N0ZXAudjEuUmVhc29uEh4KBHJvd3MYBiADKAsyEC5sb2Nrc3RlcC52MS5Sb3cSDwoHZGVsZXRlZBgHIAMoDDJNCgdXYXRjaGVzEkIKBVdhdGNoEhoubG9ja3N0ZXAudjEuV2F0Y2hSZXF1ZXN0cxoZLmxvY2tzdGVwLnYxLldhdGNoVXBkYXRlcygBMAFiBnByb3RvMw",
+    [file_lockstep_v1_lockstep],
+  );
 
 /**
  * @generated from message lockstep.v1.WatchRequests
@@ -30,7 +34,8 @@ export type WatchRequests = Message<"lockstep.v1.WatchRequests"> & {
  * Describes the message lockstep.v1.WatchRequests.
  * Use `create(WatchRequestsSchema)` to create a new message.
  */
-export const WatchRequestsSchema: GenMessage<WatchRequests> = /*@__PURE__*/
+export const WatchRequestsSchema: GenMessage<WatchRequests> =
+  /*@__PURE__*/
   messageDesc(file_lockstep_v1_watch, 0);
 
 /**
@@ -47,30 +52,34 @@ export type WatchRequest = Message<"lockstep.v1.WatchRequest"> & {
   /**
    * @generated from oneof lockstep.v1.WatchRequest.action
    */
-  action: {
-    /**
-     * Begins a watch. The prefix must contain a whole {tag}.
-     *
-     * @generated from field: bytes prefix = 2;
-     */
-    value: Uint8Array;
-    case: "prefix";
-  } | {
-    /**
-     * Must be true. It gets no reply.
-     *
-     * @generated from field: bool cancel = 3;
-     */
-    value: boolean;
-    case: "cancel";
-  } | { case: undefined; value?: undefined };
+  action:
+    | {
+        /**
+         * Begins a watch. The prefix must contain a whole {tag}.
+         *
+         * @generated from field: bytes prefix = 2;
+         */
+        value: Uint8Array;
+        case: "prefix";
+      }
+    | {
+        /**
+         * Must be true. It gets no reply.
+         *
+         * @generated from field: bool cancel = 3;
+         */
+        value: boolean;
+        case: "cancel";
+      }
+    | { case: undefined; value?: undefined };
 };
 
 /**
  * Describes the message lockstep.v1.WatchRequest.
  * Use `create(WatchRequestSchema)` to create a new message.
  */
-export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
+export const WatchRequestSchema: GenMessage<WatchRequest> =
+  /*@__PURE__*/
   messageDesc(file_lockstep_v1_watch, 1);
 
 /**
@@ -81,13 +90,21 @@ export type WatchUpdates = Message<"lockstep.v1.WatchUpdates"> & {
    * @generated from field: repeated lockstep.v1.WatchUpdate updates = 1;
    */
   updates: WatchUpdate[];
+
+  /**
+   * A history mark that is no earlier than any of these updates. Empty in a heartbeat, and from release 0.3.0.
+   *
+   * @generated from field: string history = 2;
+   */
+  history: string;
 };
 
 /**
  * Describes the message lockstep.v1.WatchUpdates.
  * Use `create(WatchUpdatesSchema)` to create a new message.
  */
-export const WatchUpdatesSchema: GenMessage<WatchUpdates> = /*@__PURE__*/
+export const WatchUpdatesSchema: GenMessage<WatchUpdates> =
+  /*@__PURE__*/
   messageDesc(file_lockstep_v1_watch, 2);
 
 /**
@@ -126,7 +143,8 @@ export type WatchUpdate = Message<"lockstep.v1.WatchUpdate"> & {
   stale: boolean;
 
   /**
-   * The watch is over: `invalid`, `too_large`, `overloaded` (retryable), or from a replica `wrong_partition`.
+   * The watch is over: `invalid`, `too_large`, `overloaded` (retryable), from a replica `wrong_partition`, or from a
+   * proxy `history_changed`.
    *
    * @generated from field: lockstep.v1.Reason ended = 5;
    */
@@ -151,7 +169,8 @@ export type WatchUpdate = Message<"lockstep.v1.WatchUpdate"> & {
  * Describes the message lockstep.v1.WatchUpdate.
  * Use `create(WatchUpdateSchema)` to create a new message.
  */
-export const WatchUpdateSchema: GenMessage<WatchUpdate> = /*@__PURE__*/
+export const WatchUpdateSchema: GenMessage<WatchUpdate> =
+  /*@__PURE__*/
   messageDesc(file_lockstep_v1_watch, 3);
 
 /**
@@ -165,13 +184,13 @@ export const Watches: GenService<{
    * A message comes about four times a second, empty if need be. After 2 s of silence, UNAVAILABLE or
    * RESOURCE_EXHAUSTED, call another node and add the watches again. Each then begins with a fresh copy.
    *
+   * Present your history mark in the metadata `lockstep-history`. FAILED_PRECONDITION means that the cluster has lost it.
+   *
    * @generated from rpc lockstep.v1.Watches.Watch
    */
   watch: {
     methodKind: "bidi_streaming";
     input: typeof WatchRequestsSchema;
     output: typeof WatchUpdatesSchema;
-  },
-}> = /*@__PURE__*/
-  serviceDesc(file_lockstep_v1_watch, 0);
-
+  };
+}> = /*@__PURE__*/ serviceDesc(file_lockstep_v1_watch, 0);
