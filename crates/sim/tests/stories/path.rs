@@ -382,7 +382,7 @@ fn in_an_overload_a_leader_hands_over_only_if_it_is_slower_than_the_other_leader
 
 #[test]
 fn a_slow_leader_gives_way_though_both_its_siblings_have_had_hiccups() {
-    for slowness in SLOWNESSES {
+    play_each(SLOWNESSES, |slowness| {
         let mut market = Market::open(scenario());
         let healthy = market.trade(SECOND);
         for _ in 0..2 {
@@ -394,7 +394,7 @@ fn a_slow_leader_gives_way_though_both_its_siblings_have_had_hiccups() {
         market.trade(3 * SECOND);
         assert_ne!(market.leader(1), slow, "{slowness:?}");
         market.trade(SECOND).assert_as_quick_as(&healthy);
-    }
+    });
 }
 
 #[test]
