@@ -146,7 +146,7 @@ known-issues: drivers previous-program
 # Every reproduction of a known bug, open or fixed, compared with tests/bugs/bugs.toml. BUGS names some.
 bugs: drivers previous-program rocksdb-reader
 	@tools/setup.sh $(BUG_TOOLS) postgres strace
-	tools/old-programs a27f4ec4 40f6e8df
+	tools/old-programs a27f4ec4 40f6e8df e34ee3ac
 	target/python/bin/python tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
 
 # Migrations from each earlier release, which is built from the repository's history once, its clients against this server, and a rolling upgrade.
