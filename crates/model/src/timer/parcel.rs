@@ -99,14 +99,19 @@ pub(super) fn take(
 ) -> Result<Option<Sent>, Halt> {
     let key = key_of(number, *tenant);
     let value = workspace.get(&key)?.cloned().unwrap_or_default();
-    let mut rest = &value[..];
+    let Some((sent, others)) = without(&value, timer) else { return Ok(None) };
+    workspace.set_reserved(&key, (!others.is_empty()).then(|| others[..].into()))?;
+    Ok(Some(sent))
+}
+
+/// A call of a parcel's value, and the value that has the others. A parcel that has none must be deleted.
+pub fn without(value: &[u8], timer: &Timer) -> Option<(Sent, Vec<u8>)> {
+    let mut rest = value;
     loop {
         let before = &value[..value.len() - rest.len()];
-        let Some(sent) = take_call(&mut rest) else { return Ok(None) };
+        let sent = take_call(&mut rest)?;
         if sent.timer == *timer {
-            let others = [before, rest].concat();
-            workspace.set_reserved(&key, (!others.is_empty()).then(|| others[..].into()))?;
-            return Ok(Some(sent));
+            return Some((sent, [before, rest].concat()));
         }
     }
 }
