@@ -44,6 +44,13 @@ export class Bytes {
     return abi.find(this, character.charCodeAt(0), start);
   }
 
+  /** The build calls this for an `indexOf` whose character is not in quotes. */
+  @inline checkedIndexOf(character: string, start: i32 = 0): i32 {
+    assert(character.length == 1 && character.charCodeAt(0) < 128, "`indexOf` finds one ASCII character");
+    assert(start >= 0, "`indexOf` got a negative place");
+    return abi.find(this, character.charCodeAt(0), start);
+  }
+
   /** The bytes from `start` up to `end`, or as many of them as there are. Traps if a place is negative. */
   @inline slice(start: i32, end: i32 = i32.MAX_VALUE): Bytes {
     assert((start | end) >= 0, "`slice` got a negative place");

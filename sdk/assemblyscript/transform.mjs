@@ -51,6 +51,7 @@ export default class {
       const decimals = importedNames(nodes, exportedDecimal);
       for (const node of nodes) {
         if (node instanceof asc.CallExpression) refuseWrongSearches(node);
+        if (node instanceof asc.CallExpression) checkComputedSearch(node);
         if (node instanceof asc.CallExpression && isOneOf(decimals, node.expression))
           tellSign(node);
         if (node instanceof asc.BinaryExpression) compareAddresses(node);
@@ -344,4 +345,25 @@ function refuseWrongSearches({ expression: method, args, range }) {
     const refused = Node.createCommaExpression([error, argument], range);
     args[at] = Node.createTernaryExpression(isBytes, refused, argument, range);
   }
+}
+
+/**
+ * What `indexOf` is to find may not be known until the call runs. Only then is it checked there.
+ * @param {import("assemblyscript").CallExpression} call
+ */
+function checkComputedSearch(call) {
+  const { Node } = asc;
+  const { expression: method, args, range } = call;
+  if (!(method instanceof asc.PropertyAccessExpression) || method.property.text !== "indexOf")
+    return;
+  if (!args[0] || withoutParentheses(args[0]) instanceof asc.StringLiteralExpression) return;
+  const name = Node.createIdentifierExpression("checkedIndexOf", range);
+  const checked = Node.createPropertyAccessExpression(method.expression, name, range);
+  const choice = Node.createTernaryExpression(
+    hasMethod(method.expression, "isName"),
+    Node.createCallExpression(checked, null, args, range),
+    Node.createCallExpression(method, null, args, range),
+    range,
+  );
+  become(call, choice);
 }

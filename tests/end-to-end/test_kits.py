@@ -210,6 +210,8 @@ def test_assemblyscript_aborts_where_a_number_would_be_misread(project: Path) ->
         "args[0].slice(debit)": "trap",
         'decimal(args[0].indexOf("c", debit))': "trap",
         "args[0].slice(3, cost)": "ns",
+        "decimal(args[0].indexOf(cost.toString()))": "trap",
+        'decimal(args[0].indexOf(cost > 1 ? "i" : "n") + list.indexOf(cost))': "2",
     }
     source = (
         "const SIZE = 4 * (1 + 2) + 10 ** 3; enum Kind { A = 1 + 1 } class Purse { coins: u32 }"
