@@ -25,3 +25,5 @@ A watch that a dead partition holds up for over a second now gets `stale` and a 
 
 **Tests.** `watch_on_hung_disk.py`, and the stories `a_replica_whose_disk_hangs_…` and `a_watch_that_waits_long_…`. The simulator now demands `stale` before every second copy.
 `a_stuck_sale_holds_up_only_the_watches_of_its_rows` demanded silence for 3 s, which is this bug. It keeps its assertions for a wait of 0.7 s, and the second story has the long wait.
+
+An independent test of clients, by a model, gave the flapping with long epochs a script of its own: P54, `watch_with_long_epochs.py`.

@@ -1,15 +1,20 @@
-# R59. After all machines had slept, `now()` gave the time from before
+# R59 and V42. A machine that had slept gave an old time, and served a revoked token
 
-**Found by** an independent test of outcomes, by a model, by reading.
+**Found by** two independent tests, by models: one of outcomes, by reading, and one of the core.
 
-**How it showed.** All nodes were stopped for 10 s, with monotonic clocks that missed it, as on a host that is suspended. The first call afterwards got a time that was 10.0 s late, in 2 of 2 runs. A second later it was right.
+**How it showed.** Nodes were stopped for 10 s, with monotonic clocks that missed it, as on a host that is suspended.
 
-**Cause.** The epoch leader proves a member's reading recent by its own monotonic clock, which had stood still. So the readings from before the sleep counted until the next broadcast, and they agreed with each other.
+- R59: if all slept, the first call afterwards got a `now()` that was 10.0 s late.
+- V42: a sequencer and a replica that had slept through a revocation served that token for the rest of their leases, 8 to 9.5 s after the revocation was answered.
 
-**Fix.** The uptime does count a sleep. If it has gained more than a reading's greatest age between two turns, only readings that echo a later broadcast count. A pause of that length had this effect already.
+**Cause.** Readings of clocks and leases were aged by `CLOCK_MONOTONIC`, which stands still in a suspension.
 
-**Not chosen.** To age readings by the leader's wall clock too, as reads do. One wrong clock that steps would then stop all epochs for two broadcasts each time.
+**Fix.** The cores' time and the lease on tokens come from `CLOCK_BOOTTIME`. A sleep is then a pause, which every protocol already handles and the simulator tests.
 
-**Cost.** After a sleep, no epoch is cut for up to two broadcasts, which is 200 ms.
+**Tried first.** For R59 alone, the sequencer noticed a jump of its uptime, and then counted only newer readings. It worked, and V42 showed within the hour that it mended one instance of a kind. It was removed.
 
-**Test.** `time_after_sleep.py`.
+**Not chosen.** To age readings by the wall clock too, as reads do. One wrong clock that steps would then stop all epochs for two broadcasts each time. So a virtual machine whose clocks *all* stand still is still not noticed until it hears from its peers, as the guarantees' promise 2a says.
+
+**Cost.** None measured: both clocks are read without a system call.
+
+**Tests.** `time_after_sleep.py` and `woken_node_serves_revoked_token.py`. `fast_clock.c` now shifts both clocks, as a faulty oscillator does, or the scripts of fast and slow clocks would test nothing.

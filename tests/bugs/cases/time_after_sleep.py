@@ -21,7 +21,7 @@ subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, f"{HERE}/fast_clock.c"], c
 with open(f"{folder}/ahead", "w+b", buffering=0) as file:
     file.write(bytes(8))
     ahead_ns = mmap.mmap(file.fileno(), 8)
-os.environ.update(LD_PRELOAD=shim, CLOCK_AHEAD=f"{folder}/ahead")
+os.environ.update(LD_PRELOAD=shim, CLOCK_AHEAD=f"{folder}/ahead", CLOCK_SLEEPS="1")
 cluster = Cluster()
 assert word(cluster.send("PUT", "/v1/modules/m", STEPS_MODULE)) == "committed"
 

@@ -60,7 +60,8 @@ pub struct Host {
     registry: Registry,
     interrupt: Waker,
     timer: OwnedFd,
-    started: Instant,
+    /// By a clock that goes on while the machine sleeps. To the cores, a sleep is then a pause, which ages leases and readings.
+    started: boot_time::Instant,
     /// No more threads are woken for a round. The other processors are left to the machine's sequencer.
     max_round_threads: usize,
 }
@@ -131,7 +132,7 @@ impl Host {
             poll: Mutex::new((poll, Events::with_capacity(1024))),
             registry,
             timer,
-            started: Instant::now(),
+            started: boot_time::Instant::now(),
             max_round_threads: thread::available_parallelism().map_or(1, |it| it.get().div_ceil(2)),
         }))
     }
@@ -151,7 +152,7 @@ impl Host {
     }
 
     pub(super) fn instant_of(&self, time: Time) -> Instant {
-        self.started + (time - Time::default())
+        Instant::now() + (time - self.now())
     }
 
     pub(super) fn registry(&self) -> &Registry {

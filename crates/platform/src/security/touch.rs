@@ -5,8 +5,11 @@
 use std::{
     ops::Range,
     sync::{Mutex, OnceLock},
-    time::{Duration, Instant},
+    time::Duration,
 };
+
+// A lease must run out while the machine sleeps too.
+use boot_time::Instant;
 
 #[derive(Default)]
 pub struct Touch {

@@ -26,5 +26,4 @@ pub use echoes::Echoes;
 pub use epoch_member::EpochMember;
 pub use steady_clock::SteadyClock;
 pub use waits::EpochWaits;
-pub(crate) use wall_clocks::MAX_AGE as MAX_READING_AGE;
 pub use wall_clocks::TOLERANCE_MS;

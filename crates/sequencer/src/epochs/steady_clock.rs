@@ -12,8 +12,6 @@
 //!
 //! Invariant: the result is never later than the wall clock, so a wrong uptime can only hold it back.
 
-use std::time::Duration;
-
 use lockstep_model::message::WallReading;
 
 /// A smaller step is followed at once.
@@ -72,12 +70,6 @@ impl SteadyClock {
             ms: wall_ms as u64,
             steady_ms: (boot_ms + uptime_ms).clamp(0, wall_ms) as u64,
         }
-    }
-
-    /// How long ago the last reading was, even if the machine has slept since.
-    pub(crate) fn since_reading(&self, uptime_ms: u64) -> Option<Duration> {
-        let passed_ms = uptime_ms.saturating_sub(self.uptime_ms as u64);
-        (self.uptime_ms > 0).then(|| Duration::from_millis(passed_ms))
     }
 
     pub(crate) fn is_new(&self) -> bool {

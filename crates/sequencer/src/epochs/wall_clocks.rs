@@ -8,7 +8,6 @@
 //!
 //! A reading that was long on its way looks like a clock that is behind. So a reading counts only while its
 //! [echo](super::echoes) proves it recent, and the leader cuts no epoch until most members' are.
-//! The monotonic clock stands still while a machine sleeps, so after a sleep only a later echo proves that.
 //!
 //! Invariants: right clocks never disagree, whatever is delayed, paused or down. The time goes back only on an
 //! operator's word.
@@ -25,7 +24,7 @@ use crate::context::Context;
 /// A clock agrees with a time that is no further from it.
 pub const TOLERANCE_MS: u64 = 5_000;
 /// No older reading counts. The rest of the tolerance is for skew, and for a leader whose monotonic clock is slow.
-pub const MAX_AGE: Duration = Duration::from_millis(TOLERANCE_MS * 3 / 5);
+const MAX_AGE: Duration = Duration::from_millis(TOLERANCE_MS * 3 / 5);
 /// Nor does one that arrived this many broadcasts ago. A few lost ones hold up no epoch.
 const READING_LIFETIME_BROADCASTS: u32 = 10;
 /// A reading is aged by the leader's monotonic clock, which may be wrong too. So it gains no more than
@@ -68,9 +67,7 @@ impl WallClocks {
     pub fn recent(&self, context: &Context) -> Option<Readings> {
         let (now, interval) = (context.now, context.tuning.sequencer.status.heartbeat_interval);
         let is_recent = |it: &Heard| {
-            it.asked >= context.awake_since
-                && now - it.asked <= MAX_AGE
-                && now - it.arrived < READING_LIFETIME_BROADCASTS * interval
+            now - it.asked <= MAX_AGE && now - it.arrived < READING_LIFETIME_BROADCASTS * interval
         };
         let aged = |Heard { reading, arrived, .. }| {
             let age_ms = (now - arrived).min(MAX_AGEING_BROADCASTS * interval).as_millis() as u64;

@@ -30,7 +30,7 @@ use crate::{
     context::Context,
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
-    epochs::{Chain, ConfigChanges, Echoes, EpochMember, MAX_READING_AGE, SteadyClock},
+    epochs::{Chain, ConfigChanges, Echoes, EpochMember, SteadyClock},
     gateway::{Flood, FloodRoom, Gates, Gateway, Leader, Outlook, Reads, Submission, SubmissionId},
     lane::Lane,
     path::{Diversion, Role, Speed, Strain, Syncs},
@@ -60,7 +60,6 @@ pub struct Sequencer {
     syncs: Syncs,
     timers: Timers,
     pub steady_clock: SteadyClock,
-    has_slept: bool,
     echoes: Echoes,
     /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
     /// so that it does not delay those.
@@ -122,7 +121,6 @@ impl Sequencer {
             syncs: Syncs::default(),
             timers: Timers::default(),
             steady_clock: SteadyClock::default(),
-            has_slept: false,
             echoes: Echoes::default(),
             unobserved: Vec::new(),
             unanswered: 0,
@@ -166,7 +164,6 @@ impl Sequencer {
 
     /// The driver calls this before each poll, with the milliseconds since 1970 in UTC, and since the machine booted.
     pub fn set_wall_clock(&mut self, wall_ms: u64, uptime_ms: u64) {
-        self.has_slept |= self.steady_clock.since_reading(uptime_ms) > Some(MAX_READING_AGE);
         self.context.wall = self.steady_clock.read(wall_ms, uptime_ms, self.chain.head().wall_ms);
     }
 
@@ -225,9 +222,6 @@ impl Sequencer {
     pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
         (self.context.now, self.context.wake) =
             (now, now + self.context.tuning.sequencer.status.heartbeat_interval);
-        if std::mem::take(&mut self.has_slept) {
-            self.context.awake_since = now;
-        }
         self.gateway.offer_convoys(&mut self.context);
         for (time, batches) in std::mem::take(&mut self.unobserved) {
             let is_recent = !self.is_replaying();
