@@ -57,6 +57,25 @@ The copies have the same disks and get the same bytes in both. So they commit th
 
 A later study, by a model, checked this proof, and so did the author of the next fix. It holds, and [the guarantees](../../docs/guarantees.md#what-is-assumed-throughout) now state the assumption. Requiring the identity on each write would do nothing, since the copy has the same one.
 
+### For any design
+
+That table reads like a list of Lockstep's choices. The argument needs none of them. Take any system of programs on machines, with any protocol, stored state and number of round trips, and ask two things of it:
+
+- **Restart.** If all its machines stop and start again with their disks, and reach each other, it comes to confirm a write, with no help from outside them.
+- **No loss.** A write that it has confirmed shows in later reads at the original machines.
+
+Stop it at some moment. In run A, start the machines again. A new caller, which knows only an address, sends a write, and by the first demand gets a confirmation after finitely many messages.
+In run B, start the originals and also copies, lose all messages between the two, and let that address lead to the copies. Give the copies the clocks, random numbers and messages of run A. Each copy and the caller then take the same steps as in A, by induction on the messages, so the caller is confirmed.
+The originals have heard nothing, so they lack the write. If they go on serving, the second demand fails. If they wait, they would also wait in run A, from which they cannot tell B, and the first fails.
+
+So a design must break the symmetry with something that was not copied. There are three places for it:
+
+| Where | What it takes | Why not |
+|---|---|---|
+| The caller | a secret or a mark from after the copy was made, or a second address | That is what the clients do. A handshake at the one address does not help, since the copy answers it |
+| The machine | hardware that no copy shares | The script's copy runs on the very same hardware, and a cloned virtual machine has its virtual TPM |
+| Outside | an operator or a service that admits one of the two | It gives up the first demand: every power cut then waits for that party |
+
 ## Clients wait for a majority
 
 The proof does not cover the clients. One that reaches no original, but most of the copy's sequencers, is in the same position. But one that reached a single sequencer went on after a second, or once all had been tried (`CASE=client`), so as to serve behind a firewall as 0.2.0 does.

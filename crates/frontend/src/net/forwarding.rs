@@ -63,7 +63,7 @@ pub fn onward(call: &Parts, body: Body) -> Request<tonic::body::Body> {
 /// Whether the call is over once its response has come, which then takes only a moment to read. Such calls share the
 /// node's channels, since HTTP/1 brings hundreds of connections with one small call each.
 pub fn is_brief(call: &Parts) -> bool {
-    !subject::names_service(call) && call.uri.path() != crate::watch::HTTP_PATH
+    !subject::names_service(call) && call.uri.path() != "/v1/watch"
 }
 
 /// The channels that were used last, the newest first. A node charges a connection to one token, so tokens share none.

@@ -44,7 +44,6 @@ use crate::{
 };
 
 pub const GRPC_PATH: &str = "/lockstep.v1.Watches/Watch";
-pub const HTTP_PATH: &str = "/v1/watch";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A sequencer that is out of touch for so many heartbeats sends its callers elsewhere.
 const MAX_HEARTBEATS_OUT_OF_TOUCH: u32 = 8;
@@ -58,7 +57,7 @@ where
 {
     Router::new()
         .route(GRPC_PATH, post(over_grpc::<W>))
-        .route(HTTP_PATH, get(over_get::<W>).post(over_post::<W>))
+        .route("/v1/watch", get(over_get::<W>).post(over_post::<W>))
 }
 
 /// A caller, as a node or the [proxy](crate::proxy) knows it.
