@@ -1,7 +1,7 @@
-"""A payment waits for a stalled partition while the other two sequencers' machines reboot, which
+"""A payment waits for a stalled partition while the other two sequencers' machines lose power, which
 begins a new branch of the history. The payment is then committed, with no history mark.
 
-Its caller would not notice if the cluster lost it. CONTROL=1 reboots nothing.
+Its caller would not notice if the cluster lost it. CONTROL=1 cuts no power.
 """
 
 import signal
@@ -10,13 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from common import CONTROL, PORT, Cluster, conclude, harness, until, word
 from proxying import ask, connect
 
-# The last partition has no registrar, whom the sequencers need as they start.
+# Most registrars go on running, since the sequencers need them as they start.
 cluster, rebooted = Cluster(partitions=4), ["seq-0-1", "seq-0-2"]
 stalled, wallet = cluster.replicas[-3:], f"{{{harness.tag_on(3, 4)}}}"
-
-
-def mark():
-    return ask(connect(PORT), "GET", "/v1/modules?timeout_ms=500").getheader("lockstep-history")
 
 
 def pay():
@@ -24,22 +20,22 @@ def pay():
     return ask(connect(PORT, 70), "POST", "/v1/update", body, {"lockstep-history": first})
 
 
-first = mark()
+first = ask(connect(PORT), "GET", "/v1/modules").getheader("lockstep-history")
 cluster.signal(signal.SIGSTOP, *stalled)
 with ThreadPoolExecutor() as pool:
     payment = pool.submit(pay)
     assert not until(payment.done, 0.5), payment.result().json
     if not CONTROL:
-        cluster.signal(signal.SIGTERM, *rebooted)
-        for name in rebooted:
-            cluster.processes.pop(name).wait()
+        cluster.kill(*rebooted)
         cluster.forget_notes(*rebooted)
+        assert until(lambda: not cluster.send("GET", "/v1/status")["epoch_leader"], 30)
         cluster.start(*rebooted)
-        assert until(lambda: (mark() or first)[16:] != first[16:], 30), "no branch has begun"
+        assert cluster.ready(*cluster.sequencers)
     cluster.signal(signal.SIGCONT, *stalled)
     reply = payment.result()
-if word(reply.json) != "committed":
+first_word = word(reply.json)
+if first_word != "committed":
     assert reply.json["status"] == "unknown", reply.json
     reply = pay()
 heard = reply.getheader("lockstep-history")
-conclude(not heard, f"the payment was {word(reply.json)}, with the mark {heard}")
+conclude(not heard, f"the payment was {first_word}, and in the end has the mark {heard}")

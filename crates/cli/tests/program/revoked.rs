@@ -242,7 +242,7 @@ fn a_node_that_is_out_of_touch_answers_nothing_alone_but_status_and_recovery() {
     majority.into_iter().for_each(|name| shop.site.signal(name, Signal::KILL));
     await_all(503);
 
-    let closed = ["oken", "Configuration", "Backup", "Feed", "changes", "ash", "uture"];
+    let closed = ["oken", "Configuration", "Backup", "Feed", "changes", "ash", "uture", "Announce"];
     std::thread::scope(|scope| {
         for route in routes().into_iter().filter(|it| closed.iter().any(|part| it.contains(part))) {
             let shop = &shop;

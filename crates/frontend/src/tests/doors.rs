@@ -63,7 +63,7 @@ fn an_http_attempt_is_taken_once_by_its_tickets_giver_whichever_node_gets_it() {
         let attempt = format!("{}{count:016x}", text("ticket"));
         let onward = [("lockstep-node", &*named), ("lockstep-forward", "1")];
         let headers =
-            [&[("lockstep-attempt", &*attempt)], &onward[..2 * usize::from(is_forwarded)]];
+            [&[("lockstep-attempt", &*attempt)][..], &onward[..2 * usize::from(is_forwarded)]];
         let heard = call(&at.address, "PUT /v1/keys/k", &headers.concat());
         (heard.headers.get("lockstep-attempt") == Some(&attempt), heard)
     };
