@@ -24,6 +24,17 @@ So HTTP callers name the giver, and any node forwards. A refusal can still come 
 
 Forwarded HTTP calls share one connection for each token and node, since HTTP/1 brings hundreds of connections. Their responses are taken in whole, so no slow reader holds it up. A token's tickets now outlive its last connection.
 
+## Cost
+
+The proxy's processor time for one HTTP read, in six alternating runs on a shared core. The new build had optimisation level 1 and 0.3.0 a full one, so these overstate the cost.
+
+| | 0.3.0 | New |
+|---|---|---|
+| one key, of bounded age | 120 to 163 µs | 160 to 230 µs |
+| 6 MB | 47 to 53 ms | 58 to 70 ms |
+
+A large answer is now measured before it is written, as on a node. The nodes were not timed: a pipeline's requests pass no new code.
+
 ## The Rust client
 
 | Bug | Change | Test |

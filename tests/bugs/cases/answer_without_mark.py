@@ -1,4 +1,4 @@
-"""A payment waits for a stalled partition while the other two sequencers' machines lose power, which
+"""A payment waits for a stalled partition while two other sequencers' machines lose power, which
 begins a new branch of the history. The payment is then committed, with no history mark.
 
 Its caller would not notice if the cluster lost it. CONTROL=1 cuts no power.
