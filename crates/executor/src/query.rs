@@ -7,7 +7,7 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Digest, Epoch, LogTime, Position, Slot, Tenant,
+    Digest, Epoch, LogTime, Position, Slot, Tenant, Time,
     change_log::Block,
     history::{Branches, LeftBranches},
     log::Branch,
@@ -111,6 +111,10 @@ impl Reply {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Standing {
     pub admitted: Epoch,
+    /// The last epoch for which a sibling has had the same hash.
+    pub confirmed: Epoch,
+    /// When it last began to run from a checkpoint. A repair may have overruled what it gave before.
+    pub restored_at: Time,
     pub time: LogTime,
     /// The latest that it knows an admitted epoch to have, since the time was last set back.
     pub wall_ms: u64,
@@ -148,6 +152,8 @@ pub struct ChangePage {
     /// Where recording was last switched on.
     pub recorded_since: Position,
     pub is_recording: bool,
+    /// As in [`Standing`].
+    pub restored_at: Time,
     pub branch: Branch,
 }
 

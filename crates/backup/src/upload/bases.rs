@@ -101,10 +101,13 @@ impl Upload {
     }
 
     async fn take_base(&self) -> Result<()> {
+        let restored_at = self.standing.get().restored_at;
         let base = self.copy_base().await?;
         for &(epoch, branch) in &base.snapshots {
             self.await_changes(epoch, branch).await?;
         }
+        // A repair may have overruled its rows.
+        ensure!(self.standing.get().restored_at == restored_at, Unanswered::NoSnapshot);
         self.check_changes_within(&base)?;
         let Copied { name, manifest, .. } = base;
         self.loses_changes.set(self.has_gap_since(name));

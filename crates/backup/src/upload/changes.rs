@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc::Receiver};
-use lockstep_executor::query::{Query, Reply, Unanswered};
+use lockstep_executor::query::{Query, Reply, Standing, Unanswered};
 use lockstep_model::{Epoch, LogTime, Position, Time};
 use lockstep_portable::{
     Branch, Place, Progress, Segment, SegmentBlock, Shape, StoredShape, blocks,
@@ -37,12 +37,14 @@ struct Memory {
     shape: Option<(Arc<Shape>, Position)>,
     /// The copies of the last progress that this replica has stored, with its `resumed_epoch` and `wall_ms`.
     copies: (Vec<String>, u64, u64),
+    /// Up to where the segments are known to agree with the state that was restored at that time.
+    compared: Option<(Position, Time)>,
 }
 
 /// What has been read in this round.
 #[derive(Default)]
-struct Draft {
-    blocks: Vec<SegmentBlock>,
+pub(super) struct Draft {
+    pub blocks: Vec<SegmentBlock>,
     bytes: usize,
     shapes: Vec<(Epoch, Shape)>,
 }
@@ -80,6 +82,7 @@ impl Upload {
             return Ok(tuning.interval / 2);
         }
         let (standing, mut before) = (self.standing.get(), self.progress.borrow().clone());
+        self.compare_end(Place::to_model(before.sealed), memory).await?;
         let (from, present) = (Place::to_model(before.through), standing.admitted.next().start());
         if from.epoch <= standing.time_set.back_in {
             before.set_back_from_ms = standing.time_set.back_from_ms;
@@ -156,6 +159,21 @@ impl Upload {
         })
     }
 
+    /// A replica that lacks those changes waits for them as long as for any others.
+    async fn compare_end(&self, sealed: Position, memory: &mut Memory) -> Result<()> {
+        let subject = Some((sealed, self.standing.get().restored_at));
+        if memory.compared != subject
+            && let Err(error) = self.replace_overruled(sealed).await
+        {
+            let is_lacking = matches!(error.downcast_ref(), Some(Unanswered::Gap(_)));
+            if !(is_lacking && self.has_waited(sealed, memory)) {
+                return Err(error);
+            }
+        }
+        memory.compared = subject;
+        Ok(())
+    }
+
     /// Whether a sibling has stored changes after `from`.
     async fn is_overtaken(&self, from: Position) -> Result<bool> {
         let stored = or_flaw(self.objects.get(&names::progress(self.setup.partition)).await)?;
@@ -190,14 +208,20 @@ impl Upload {
     }
 
     /// Reads on from `progress` and advances it, until `goal` or a full segment.
-    async fn read(&self, goal: Position, progress: &mut Progress, draft: &mut Draft) -> Result<()> {
+    pub(super) async fn read(
+        &self,
+        goal: Position,
+        progress: &mut Progress,
+        draft: &mut Draft,
+    ) -> Result<()> {
         let mut through = Place::to_model(progress.through);
         while through < goal && draft.bytes < self.setup.tuning.segment_bytes {
             let Reply::Changes(page) = self.host.ask(Query::Changes(through..goal)).await? else {
                 unreachable!("the core answers in kind")
             };
-            // Only the branches up to the round's start have been compared with the target's.
-            if page.blocks.is_empty() || page.branch != self.standing.get().branch {
+            // Only the branches and the state of the round's start have been compared with the target's.
+            let Standing { branch, restored_at, .. } = self.standing.get();
+            if page.blocks.is_empty() || (page.branch, page.restored_at) != (branch, restored_at) {
                 break;
             }
             for block in page.blocks {
@@ -315,6 +339,7 @@ impl Upload {
         outdated.retain(|it| are_spare && !memory.copies.0.contains(it));
         outdated.into_iter().for_each(|name| _ = self.outdated.borrow_mut().try_send(name));
         self.objects.put(&names::progress(self.setup.partition), &progress).await?;
+        memory.compared = Some((Place::to_model(progress.sealed), self.standing.get().restored_at));
         self.publish(progress);
         Ok(())
     }

@@ -4,7 +4,7 @@
 //! whoever wrote that last has the *turn* (`turn`). Two that both believe so only waste some work. The one whose turn
 //! it is does five things side by side:
 //!
-//! - `changes` uploads the change log, once a second, after taking `stock`. `gaps` declares what it cannot get.
+//! - `changes` uploads the change log, once a second, after taking `stock`. `gaps` declares what it cannot get, and `overruled` replaces what a repair has found wrong.
 //! - `bases` uploads the `pages` of a snapshot whenever a restore needs one, or the last has become too old. `basing` keeps siblings from that meanwhile.
 //! - `audit` finds what can be restored, and stores that as a promise. Partition 0 does that for all.
 //! - `scrub` looks for damage, and `prune` deletes what is past the retention. Partition 0 does both for all too.
@@ -20,6 +20,7 @@ mod basing;
 mod changes;
 mod gaps;
 mod leads;
+mod overruled;
 mod pages;
 mod prune;
 mod scrub;

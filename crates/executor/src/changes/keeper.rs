@@ -1,4 +1,4 @@
-//! Looks after the change log: appends the complete epochs, trims the oldest, and fills gaps.
+//! Looks after the change log: appends the agreed epochs, trims the oldest, and fills gaps.
 //!
 //! A state transfer leaves a gap, and so do a new disk and a damaged file. The keeper goes through its gaps in
 //! order and asks one sibling for each, a page at a time. After a rest it does the same with the other sibling.
@@ -52,7 +52,8 @@ struct Filling {
 
 /// What the keeper must know of the replica.
 pub struct Situation {
-    pub complete: Epoch,
+    /// The log takes no later epoch.
+    pub agreed: Epoch,
     pub admitted: Epoch,
     pub time: LogTime,
     pub disk_room: u64,
@@ -101,7 +102,7 @@ impl Keeper {
     }
 
     pub fn poll(&mut self, recorder: &mut Recorder, situation: Situation, context: &mut Context) {
-        let Situation { complete, admitted, time, disk_room, max_pending_bytes, is_awaited } =
+        let Situation { agreed, admitted, time, disk_room, max_pending_bytes, is_awaited } =
             situation;
         let (settings, tuning) = (&context.settings, context.tuning.executor);
         let job_bytes = BLOCKS_PER_JOB * tuning.change_block_bytes;
@@ -115,7 +116,7 @@ impl Keeper {
         }
 
         let recording = recorder.recording;
-        let end = complete.next().min(recording.end.epoch);
+        let end = agreed.next().min(recording.end.epoch);
         let can_append = end.start() > recording.logged;
         let pending_bytes = recorder.pending_bytes();
         let is_urgent = self.is_in_doubt
@@ -273,7 +274,7 @@ mod tests {
             context.now = context.now + context.tuning.executor.max_append_interval;
             let (admitted, disk_room, is_awaited) = (complete, 1 << 30, false);
             let situation = Situation {
-                complete,
+                agreed: complete,
                 admitted,
                 time,
                 disk_room,

@@ -5,7 +5,8 @@
 //! host writes the same. A cluster's history is the entries of all its partitions, merged by position.
 //!
 //! Tasks finish out of order, and the [change log](lockstep_model::change_log) is in order. So an entry is
-//! *pending* until its epoch is complete, and a job then sorts the epoch's entries into the log.
+//! *pending* until its epoch is complete and a sibling has agreed on its hash (`repair/agreement.rs`). A job then sorts
+//! the epoch's entries into the log. So a repair, which replaces the pending entries, finds nothing wrong in the log.
 //!
 //! - `recorder` writes entries, and holds the pending ones.
 //! - `pending` stores those with a checkpoint, since no replay will run their transactions again.

@@ -9,29 +9,38 @@
 //! Invariant: the audit condemns a replica's state only if both siblings agree on a different hash
 //! for the same epoch. A replica on [probation](super::transfer::Probation) may have its donor's wrong rows, so it has no vote.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{Epoch, Event, NodeId, StateHash, Time, message::Sibling, store::Fault};
 
+use super::agreement::Agreement;
 use crate::{
     context::Context,
     schedule::{HashHistory, NoHash},
 };
+
+/// Of one sibling's questions for epochs that are not complete here. It repeats those that are dropped.
+const MAX_WANTED: usize = 16;
 
 pub struct Audit {
     siblings: [Peer; 2],
     /// How long a dispute may stay open before this replica goes mute.
     pub grace: Duration,
     pub has_vote: bool,
+    /// When the state that it audits was restored.
+    pub began: Time,
     next: Time,
+    agreement: Agreement,
+    /// When it last asked for a hash in order to agree.
+    asked_at: Time,
 }
 
 struct Peer {
     node: NodeId,
     /// A hash that it sent for an epoch that is not complete here yet.
     early: Option<(Epoch, StateHash)>,
-    /// When it last sent such a hash.
-    led_at: Time,
+    /// The epochs whose hashes it has asked for, in that order.
+    wanted: VecDeque<Epoch>,
     dispute: Option<Dispute>,
 }
 
@@ -46,10 +55,48 @@ struct Dispute {
 impl Audit {
     pub fn new(siblings: [NodeId; 2], grace: Duration, has_vote: bool, now: Time) -> Audit {
         Audit {
-            siblings: siblings.map(|node| Peer { node, early: None, led_at: now, dispute: None }),
+            siblings: siblings.map(|node| Peer {
+                node,
+                early: None,
+                wanted: VecDeque::new(),
+                dispute: None,
+            }),
             grace,
             has_vote,
+            began: now,
             next: now,
+            agreement: Agreement::default(),
+            asked_at: now,
+        }
+    }
+
+    /// The last epoch whose changes and state may leave the cluster.
+    pub fn agreed(&self) -> Epoch {
+        self.agreement.through()
+    }
+
+    /// The last epoch for which a sibling has sent the same hash.
+    pub fn confirmed(&self) -> Epoch {
+        self.agreement.confirmed()
+    }
+
+    /// Asks for the siblings' hashes once in each `period`, because something cannot wait for their next round.
+    pub fn hasten(&mut self, history: &HashHistory, period: Duration, context: &mut Context) {
+        let newest = history.newest().filter(|it| it.0 > self.agreed() && !self.is_disputed());
+        let Some((epoch, _)) = newest else { return };
+        if context.now >= self.asked_at + period {
+            self.asked_at = context.now;
+            self.siblings.iter().for_each(|peer| context.send(peer.node, Sibling::WantHash(epoch)));
+        }
+        context.wake_by(self.asked_at + period);
+    }
+
+    /// The sibling gets that hash as soon as the epoch is complete here.
+    pub fn hear_question(&mut self, from: NodeId, epoch: Epoch) {
+        let peer = self.siblings.iter_mut().find(|peer| peer.node == from);
+        if let Some(peer) = peer.filter(|_| self.has_vote) {
+            peer.wanted.truncate(MAX_WANTED - 1);
+            peer.wanted.push_back(epoch);
         }
     }
 
@@ -77,11 +124,9 @@ impl Audit {
     ) -> Result<(), Fault> {
         let [first, second] = &mut self.siblings;
         let (peer, third) = if first.node == from { (first, second) } else { (second, first) };
+        self.agreement.hear((mine == Ok(theirs)).then_some(epoch));
         match mine {
-            Err(NoHash::NotYet) => {
-                peer.early.get_or_insert((epoch, theirs));
-                peer.led_at = context.now;
-            }
+            Err(NoHash::NotYet) => _ = peer.early.get_or_insert((epoch, theirs)),
             Err(_) => {}
             Ok(mine) if mine == theirs => {
                 context.counters.count(Event::HashesAgreed);
@@ -126,6 +171,10 @@ impl Audit {
     }
 
     pub fn poll(&mut self, hash_history: &HashHistory, context: &mut Context) {
+        self.answer_questions(hash_history, context);
+        if !self.is_disputed() {
+            self.agreement.advance(hash_history, context.now >= self.next);
+        }
         if context.now >= self.next {
             let open = self.disputes().filter(|(_, dispute)| !dispute.won);
             let newest = open.map(|(_, dispute)| dispute.epoch).max();
@@ -147,6 +196,18 @@ impl Audit {
                 + if newest.is_some() { tuning.dispute_interval } else { tuning.hash_interval };
         }
         context.wake_by(self.next);
+    }
+
+    fn answer_questions(&mut self, history: &HashHistory, context: &mut Context) {
+        for Peer { node, wanted, .. } in &mut self.siblings {
+            let known = wanted.iter().rev().find_map(|&it| Some((it, history.hash_at(it).ok()?)));
+            known.inspect(|&(epoch, hash)| context.send(*node, Sibling::Hash(epoch, hash.state)));
+            wanted.retain(|&it| it > history.complete());
+        }
+    }
+
+    fn is_disputed(&self) -> bool {
+        self.disputes().any(|(_, dispute)| !dispute.won)
     }
 
     fn disputes(&self) -> impl Iterator<Item = (NodeId, &Dispute)> {

@@ -4,7 +4,7 @@
 //! replica that was away for long may need slices that have been trimmed. Both have the same cure,
 //! a *state transfer*, in which a *recipient* copies the checkpoint of a sibling, the *donor*.
 //!
-//! - `audit` compares hashes between siblings, and finds the replica that is outvoted.
+//! - `audit` compares hashes between siblings, and finds the replica that is outvoted. `agreement` says what may leave the cluster.
 //! - `scrub` lets a replica check its own disk against its hash.
 //! - `mend` fills the holes of a damaged store from both siblings, and needs neither to be whole.
 //! - `transfer` copies a sibling's store. `weight` says what a stored row adds to the hash.
@@ -14,6 +14,7 @@
 //! A wrong row is a fault of the machine and not a broken invariant. It must end in a repair, and
 //! never in a panic.
 
+mod agreement;
 mod archive;
 mod audit;
 mod mend;

@@ -84,11 +84,7 @@ impl Running {
                 let mine = self.scheduler.hash_history.hash_at(epoch).map(|it| it.state);
                 self.audit.compare(from, epoch, hash, mine, context)?;
             }
-            Message::Sibling(Sibling::WantHash(epoch)) if self.audit.has_vote => {
-                if let Ok(hash) = self.scheduler.hash_history.hash_at(epoch) {
-                    context.send(from, Sibling::Hash(epoch, hash.state));
-                }
-            }
+            Message::Sibling(Sibling::WantHash(epoch)) => self.audit.hear_question(from, epoch),
             Message::Sibling(Sibling::WantState { search, needs_check, is_doubted }) => {
                 // It may only have missed the word that this replica's archive has what it needs.
                 context.next_progress = now;

@@ -76,6 +76,8 @@ impl Running {
         let unremoved = config.topology().all_partitions().filter(|&it| !config.is_joining(it));
         Standing {
             admitted: self.admitted(),
+            confirmed: self.audit.confirmed(),
+            restored_at: self.audit.began,
             time: self.scheduler.time(),
             wall_ms: recording
                 .wall_ms
@@ -135,13 +137,23 @@ impl Running {
         let mut waiting = std::mem::take(&mut self.readers.waiting);
         waiting.retain(|query| !self.serve(query, context));
         let situation = Situation {
-            complete: self.scheduler.hash_history.complete(),
+            agreed: self.audit.agreed(),
             admitted: self.admitted(),
             time: self.scheduler.time(),
             disk_room: self.disk_room.bytes,
             max_pending_bytes: self.disk_room.max_carried_bytes(),
             is_awaited: !waiting.is_empty(),
         };
+        let recorder = self.scheduler.recorder();
+        if recorder.recording.logged < recorder.recording.end {
+            let tuning = &context.tuning.executor;
+            let is_urgent = situation.is_awaited
+                || recorder.pending_bytes() >= tuning.change_block_bytes as u64;
+            if is_urgent {
+                let period = tuning.min_append_interval;
+                self.audit.hasten(&self.scheduler.hash_history, period, context);
+            }
+        }
         self.readers.waiting = waiting;
         self.change_log.poll(self.scheduler.recorder_mut(), situation, context);
     }
@@ -198,6 +210,7 @@ impl Running {
             held,
             recorded_since: recording.start,
             is_recording,
+            restored_at: self.audit.began,
             branch: self.branch_for_readers(),
         }
     }

@@ -3,7 +3,7 @@
 //! A checkpoint catches some epochs part done, and so cannot be the base of a backup: a deposit must not be applied
 //! twice. So a snapshot is a checkpoint together with what its unfinished tasks go on to write
 //! (`schedule/settling.rs`). No transaction waits for it. If those tasks stand still, some partition is down, and the
-//! replica gives the snapshot up.
+//! replica gives the snapshot up. It is leased only once a sibling has agreed on its epoch.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -195,13 +195,19 @@ impl Running {
         let end = taking.complete.1 + patience;
         let held: usize = self.snapshots.leases.values().map(|it| it.0.late.bytes()).sum();
         let room = (memory.task_bytes + limits::TXN_BYTES).saturating_sub(held);
-        if !is_settled && (now >= end || self.scheduler.settling_bytes() > room) {
+        let is_stuck = !is_settled && (now >= end || self.scheduler.settling_bytes() > room);
+        if is_stuck || self.audit.is_mute(now) {
             self.scheduler.end_settling();
             context.counters.count(Event::SnapshotGivenUp);
             for (id, _) in taking.askers {
-                context.answer(id, Err(Unanswered::Unsettled));
+                let why = if is_stuck { Unanswered::Unsettled } else { Unanswered::NotServing };
+                context.answer(id, Err(why));
             }
             return None;
+        } else if is_settled && self.audit.agreed() < taking.epoch {
+            let period = context.tuning.executor.min_append_interval;
+            self.audit.hasten(&self.scheduler.hash_history, period, context);
+            return Some(taking);
         } else if now < end {
             context.wake_by(end);
             return Some(taking);

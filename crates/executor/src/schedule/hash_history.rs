@@ -155,6 +155,11 @@ impl HashHistory {
         Some((until, self.history[known].1?))
     }
 
+    /// No complete epoch after this one has had work.
+    pub fn unchanged_since(&self) -> Epoch {
+        self.history.back().expect("it is never empty").0
+    }
+
     pub fn hash_at(&self, epoch: Epoch) -> Result<Hashes, NoHash> {
         if epoch > self.sums.complete {
             return Err(NoHash::NotYet);

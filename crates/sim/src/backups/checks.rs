@@ -22,7 +22,12 @@ impl World {
 
     /// A row that has been made to rot may be lent to any partition, and is recorded as it is.
     pub(super) fn has_any_rot(&self) -> bool {
-        self.scenario.topology.replicas().any(|node| self.has_rot(node))
+        !self.backups.is_strict && self.scenario.topology.replicas().any(|node| self.has_rot(node))
+    }
+
+    /// From now on, change logs, snapshots and restores must be right in spite of a rotten row.
+    pub fn excuse_no_rot_in_backups(&mut self) {
+        self.backups.is_strict = true;
     }
 
     /// Gives the position after the page.

@@ -54,6 +54,8 @@ pub struct Backups {
     ledger: Ledger,
     /// Set while a backup catches up after the load has overflowed the change logs.
     pub pauses_load: bool,
+    /// Whether a rotten row excuses nothing.
+    is_strict: bool,
     /// From then on, those who copy a snapshot take no rests within it, which would count against the replicas.
     hurry_at: Micros,
     bulk_pages: BulkPages,
@@ -121,6 +123,7 @@ impl Backups {
             uploads: Uploads::new(scenario),
             ledger: Ledger::default(),
             pauses_load: false,
+            is_strict: false,
             hurry_at: Micros::MAX,
             bulk_pages: BulkPages::default(),
             hosts: BTreeMap::new(),

@@ -6,7 +6,9 @@ use std::{sync::Mutex, thread};
 use lockstep_model::{
     Config, Event, LaneId, NodeId, PartitionId, Topology, Zone,
     resize::{Pace, Step},
+    txn::{Draft, Mutation, Op},
 };
+use lockstep_sequencer::Wait;
 use lockstep_sim::{Backup, Kind, MS, SECOND, Scenario, Seen, World, sweep};
 
 const PARTITIONS: u16 = 3;
@@ -424,4 +426,60 @@ fn status_still_counts_the_lag_of_a_partition_that_has_been_removed() {
     world.fail_backup_target(1000 * SECOND);
     resize(&mut world, PARTITIONS - 1);
     world.check_restores();
+}
+
+/// The caller waits only until it is saved, so that no wrong outcome reaches it.
+fn update(world: &mut World, mutation: Mutation) {
+    let op = Op::Update { checks: Vec::new(), mutations: vec![mutation] };
+    let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+    let sent = world.submit(world.lane_leader(LaneId(0)).unwrap(), &txn, Wait::Saved, 5 * SECOND);
+    world.demand("it is saved", |world| world.answer(sent).is_some());
+}
+
+/// One partition with a backup, in which this replica will compute a wrong row from the key `coins`.
+fn with_rotten_coins(rotten: NodeId) -> World {
+    let mut world = recording(|it| {
+        (it.topology.partitions, it.backup_retention_s) = (1, Some(3600));
+        it.request_gap_us = 3600 * SECOND;
+    });
+    update(&mut world, Mutation::Put("coins".into(), "100".into()));
+    demand_backup(&mut world);
+    world.renew_no_bases();
+    world.run_for(6 * SECOND);
+    world.rot_row(rotten, b"coins");
+    world.crash(rotten, MS);
+    world.run_for(SECOND);
+    world.expect_wrong_loan(30 * SECOND);
+    world
+}
+
+#[test]
+fn no_reader_and_no_backup_gets_a_row_that_a_repair_will_overrule() {
+    for zone in 0..3 {
+        let mut world = with_rotten_coins(replica(0, zone));
+        world.excuse_no_rot_in_backups();
+        // Its siblings find out late.
+        [1, 2].into_iter().for_each(|it| world.pause(replica(0, (zone + it) % 3), 1200 * MS));
+        update(&mut world, Mutation::Deposit("coins".into(), 1));
+        check_for(&mut world, 4 * SECOND);
+        demand_backup(&mut world);
+        world.check_restores();
+        assert!(world.tally().seen[Seen::CorruptionFound] > 0);
+    }
+}
+
+#[test]
+fn a_backup_replaces_what_a_lone_replica_has_uploaded_once_a_repair_overrules_that() {
+    let mut world = with_rotten_coins(replica(0, 0));
+    [1, 2].into_iter().for_each(|zone| world.crash(replica(0, zone), 12 * SECOND));
+    for _ in 0..3 {
+        update(&mut world, Mutation::Deposit("coins".into(), 1));
+        demand_backup(&mut world);
+    }
+    assert_eq!(world.tally().seen[Seen::CorruptionFound], 0);
+    world.demand("it is repaired", |world| world.tally().seen[Seen::CorruptionFound] > 0);
+    demand_backup(&mut world);
+    world.excuse_no_rot_in_backups();
+    check_for(&mut world, 2 * SECOND);
+    assert_eq!(world.backup_gaps(), 0);
 }
