@@ -16,8 +16,9 @@
 //! # Invariants
 //!
 //! - An object is true by itself, whichever replica wrote it and however late. So segments may overlap, and
-//!   replicas need no election. Only a partition's progress is overwritten, and each is first told by two objects
-//!   under names of their own. So a late write and a lost object together take nothing back.
+//!   replicas need no election. Only what a repair has overruled is written again.
+//! - A partition's progress and its replicas' *marks* are overwritten, and must always be there. Nothing is vouched for
+//!   before one of them tells of it. So after any losses, a restore reaches that or fails.
 //! - A base counts only once its manifest is there, which is written last and deleted first.
 //! - Whatever the cluster has vouched for is named in a stored *promise*, and only pruning withdraws that. So an object
 //!   that is lost never looks like one that was pruned, or never written.

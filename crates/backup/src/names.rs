@@ -5,8 +5,9 @@
 //! FOUNDING-LOT.label                         a proposal for that, which is stored first
 //! progress/P                                 how far partition P's upload has got
 //! progress/P.basing                          a notice that one of its replicas is taking a base
-//! reached/P-FROM-FROM-TO-TO-WALL             a copy of that, which a late write cannot set back
-//! reached/P-FROM-FROM-TO-TO-WALL.first       the same, stored before that copy by a round that has no segment
+//! reached/P.zone-ZONE                        a mark: the last progress of that replica, which no sibling sets back
+//! reached/P-FROM-FROM-TO-TO-WALL             a copy of a progress, from a round that has no segment
+//! reached/P-FROM-FROM-TO-TO-WALL.first       another, which only 0.3.0 and earlier stored
 //! changes/P/GROUP/FROM-FROM-TO-TO-WALL       a segment, between two positions
 //! bases/P/EPOCH-TIME-WALL-LOT                a base's manifest
 //! pages/P/EPOCH-TIME-WALL-LOT/NUMBER         its pages
@@ -40,7 +41,7 @@ pub const PROMISES: &str = "promises";
 /// All that tells of the data is in these.
 pub const FOLDERS: [&str; 9] =
     [PROGRESS, REACHED, "changes", BASES, PAGES, SHAPES, GAPS, LEADS, PROMISES];
-const FIRST_WITNESS: &str = ".first";
+const FIRST_COPY: &str = ".first";
 /// About an hour and a half under load.
 const EPOCHS_PER_GROUP: u64 = 1_000_000;
 
@@ -65,15 +66,9 @@ pub struct BaseName {
 
 /// A copy of a progress. Its range is the stretch without entries at the progress's end.
 #[derive(Clone, Debug)]
-pub struct Reached(pub SegmentName, pub Witness);
+pub struct Reached(pub SegmentName, pub Suffix);
 
-/// Two objects that are never overwritten tell how far each round of an upload has got, so either may be lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Witness {
-    /// It stands in for the round's segment, if there is none.
-    First,
-    Second,
-}
+pub type Suffix = &'static str;
 
 /// The changes go on with the epoch `to`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -143,6 +138,10 @@ pub fn progress(partition: PartitionId) -> String {
     format!("{PROGRESS}/{partition}")
 }
 
+pub fn mark(partition: PartitionId, zone: Zone) -> String {
+    format!("{REACHED}/{partition}.zone-{}", zone.0)
+}
+
 pub fn base_notice(partition: PartitionId) -> String {
     format!("{}.basing", progress(partition))
 }
@@ -187,14 +186,7 @@ impl SegmentName {
 impl Reached {
     pub fn of(partition: PartitionId, progress: &Progress) -> Reached {
         let range = Place::to_model(progress.sealed)..Place::to_model(progress.through);
-        Reached(SegmentName { partition, range, wall_ms: progress.wall_ms }, Witness::Second)
-    }
-
-    /// The copies that a round stores of its progress, in that order.
-    pub fn all_of(partition: PartitionId, progress: &Progress) -> Vec<Reached> {
-        let second = Reached::of(partition, progress);
-        let first = (!second.0.range.is_empty()).then(|| Reached(second.0.clone(), Witness::First));
-        first.into_iter().chain([second]).collect()
+        Reached(SegmentName { partition, range, wall_ms: progress.wall_ms }, "")
     }
 
     /// It is greater for a progress that has got further.
@@ -203,17 +195,14 @@ impl Reached {
     }
 
     pub fn path(&self) -> String {
-        let suffix = if self.1 == Witness::First { FIRST_WITNESS } else { "" };
-        format!("{REACHED}/{}-{}{suffix}", self.0.partition, self.0.file())
+        format!("{REACHED}/{}-{}{}", self.0.partition, self.0.file(), self.1)
     }
 
     pub fn parse(name: &str) -> Option<Reached> {
-        let (name, witness) = match name.strip_suffix(FIRST_WITNESS) {
-            Some(name) => (name, Witness::First),
-            None => (name, Witness::Second),
-        };
+        let (name, suffix) =
+            name.strip_suffix(FIRST_COPY).map_or((name, ""), |it| (it, FIRST_COPY));
         let (first, rest) = name.split_once('-')?;
-        Some(Reached(SegmentName::parse(partition(first)?, rest)?, witness))
+        Some(Reached(SegmentName::parse(partition(first)?, rest)?, suffix))
     }
 }
 

@@ -99,7 +99,7 @@ impl Objects {
             let later =
                 gaps.iter().filter(|it| it.partition == *partition && range.start.epoch < it.to);
             let kept = stretches.entry((*partition, later.count())).or_default();
-            kept.insert((copy.extent(), range.start, copy.1), copy);
+            kept.insert((copy.extent(), range.start, copy.path()), copy);
             if kept.len() > KEPT_COPIES {
                 kept.pop_first();
             }
@@ -109,25 +109,39 @@ impl Objects {
         Ok(stretches.into_values().flat_map(BTreeMap::into_values).collect())
     }
 
-    /// The furthest of the partition's `copies` that is sound, if that is further than `known`.
+    /// The partition's three marks.
+    pub(crate) async fn marks(
+        &self,
+        partition: PartitionId,
+    ) -> Result<Vec<Result<Progress, Flaw>>> {
+        let read = async |zone| or_flaw(self.get(&names::mark(partition, zone)).await);
+        futures::future::try_join_all(lockstep_model::Zone::ALL.map(read)).await
+    }
+
+    /// The furthest of the partition's `marks` and `copies` that is sound, if that is further than `known`.
     pub(crate) async fn progress_beyond(
         &self,
         (partition, known): (PartitionId, &Progress),
+        marks: &[Result<Progress, Flaw>],
         copies: &[Reached],
     ) -> Result<Option<Progress>> {
-        let extent = Reached::of(partition, known).extent();
+        let extent_of = |progress: &Progress| Reached::of(partition, progress).extent();
+        let further = marks.iter().flatten().filter(|it| extent_of(it) > extent_of(known));
+        let mut found = further.max_by_key(|it| extent_of(it)).cloned();
+        let extent = extent_of(found.as_ref().unwrap_or(known));
         let further =
             copies.iter().filter(|it| it.0.partition == partition && it.extent() > extent);
         let mut further = Vec::from_iter(further);
         further.sort_by_key(|it| it.extent());
         for name in further.into_iter().rev() {
             if let Ok(copy) = or_flaw(self.get::<Progress>(&name.path()).await)? {
-                // Only the progress itself shows whether a replica of 0.2.0 has uploaded since.
-                let Progress { first_promise, last_promise, .. } = *known;
-                return Ok(Some(Progress { first_promise, last_promise, ..copy }));
+                found = Some(copy);
+                break;
             }
         }
-        Ok(None)
+        // Only the progress itself shows whether a replica of an earlier release has uploaded since.
+        let Progress { first_promise, last_promise, has_marks, .. } = *known;
+        Ok(found.map(|it| Progress { first_promise, last_promise, has_marks, ..it }))
     }
 
     pub(crate) async fn get<M: Message + Default>(&self, name: &str) -> Result<M> {
@@ -220,6 +234,18 @@ impl Objects {
     pub(crate) async fn delete(&self, names: impl IntoIterator<Item = String>) -> Result<()> {
         let deletions = stream::iter(names).map(|name| self.target.delete(&name));
         deletions.buffered(CALLS_AT_ONCE).try_collect::<()>().await.context(Undeletable)
+    }
+
+    /// The same, but it also fails if the target only pretends to. That takes one more read.
+    pub(crate) async fn delete_surely(&self, names: &[String]) -> Result<()> {
+        self.delete(names.iter().cloned()).await?;
+        match names.first() {
+            Some(name) if self.target.get(name).await?.is_some() => {
+                Err(anyhow::anyhow!("`{name}` is still there after its deletion")
+                    .context(Undeletable))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) async fn delete_pages(&self, base: BaseName) -> Result<()> {

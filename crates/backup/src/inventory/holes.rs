@@ -146,7 +146,8 @@ impl Inventory {
                 (until.min(sealed), Some(Cause::Lost(flaw)))
             }
             _ => {
-                let flaw = self.flaws.get(&names::progress(partition)).cloned();
+                let flaw = self.flaws.get(&names::progress(partition));
+                let flaw = flaw.or(self.unmarked.get(&partition)).cloned();
                 (until, Some(flaw.map_or(Cause::Pending, Cause::Lost)))
             }
         }

@@ -39,7 +39,7 @@ pub use times::Span;
 pub use tokens::LastTokens;
 
 use crate::{
-    names::{self, BaseName, Gap, Reached, Witness},
+    names::{self, BaseName, Gap, Reached},
     objects::{CALLS_AT_ONCE, Flaw, Objects, or_flaw},
 };
 
@@ -57,8 +57,10 @@ pub struct Inventory {
     pub(crate) last_promise: u64,
     pub(crate) progress: BTreeMap<PartitionId, Progress>,
     pub(crate) reached: Vec<Reached>,
-    /// By partition: how far its log would still be known to go, if any one object were lost.
-    told_twice: BTreeMap<PartitionId, Position>,
+    /// By partition: how far its progress or a mark says that its log goes. No loss can hide that.
+    marked: BTreeMap<PartitionId, Position>,
+    /// By partition: why it is not known where its log ends.
+    unmarked: BTreeMap<PartitionId, Flaw>,
     pub(crate) shapes: Shapes,
     /// The epochs of the stored shapes that differ from the one before, or are lost.
     pub(crate) reshapings: BTreeSet<Epoch>,
@@ -111,7 +113,8 @@ impl Inventory {
             last_promise: 0,
             progress: BTreeMap::new(),
             reached: Vec::new(),
-            told_twice: BTreeMap::new(),
+            marked: BTreeMap::new(),
+            unmarked: BTreeMap::new(),
             shapes: Shapes::default(),
             reshapings: BTreeSet::new(),
             unshaped_from: Epoch(0),
@@ -135,21 +138,24 @@ impl Inventory {
         self.progress = partitions.iter().map(|&it| (it, Progress::default())).collect();
         let found = self.read_all(partitions, names::progress).await?;
         self.progress.extend(found);
+        let marks = stream::iter(self.progress.keys()).map(|&it| self.objects.marks(it));
+        let marks: Vec<_> = marks.buffered(CALLS_AT_ONCE).try_collect().await?;
         self.reached = self.objects.copies(gaps).await?;
-        for (&partition, progress) in &mut self.progress {
-            let seconds = self
-                .reached
-                .iter()
-                .filter(|it| (it.0.partition, it.1) == (partition, Witness::Second));
-            let ends = seconds.map(|it| it.0.range.end);
-            self.told_twice
-                .insert(partition, ends.fold(Place::to_model(progress.through), Ord::max));
+        for ((&partition, progress), marks) in self.progress.iter_mut().zip(marks) {
+            let required = marks.iter().filter(|_| progress.has_marks);
+            let ends = required.clone().flatten().map(|it| Place::to_model(it.through));
+            self.marked.insert(partition, ends.fold(Place::to_model(progress.through), Ord::max));
+            self.unmarked.extend(required.filter_map(|it| Some((partition, it.clone().err()?))));
             if progress.through.is_some()
-                && let Some(further) =
-                    self.objects.progress_beyond((partition, progress), &self.reached).await?
+                && let Some(further) = self
+                    .objects
+                    .progress_beyond((partition, progress), &marks, &self.reached)
+                    .await?
             {
                 *progress = further;
             }
+            // A sibling's further progress may know only an earlier time.
+            self.reached.extend(marks.iter().flatten().map(|it| Reached::of(partition, it)));
         }
         Ok(())
     }
@@ -174,10 +180,10 @@ impl Inventory {
             }
         }
         for (partition, promised) in (0..=u16::MAX).map(PartitionId).zip(&promise.progress) {
-            let (through, told) =
-                (Place::to_model(promised.through), self.told_twice.entry(partition).or_default());
-            *told = through.max(*told);
-            if through > self.through(partition) {
+            if promised.through.is_some() && !self.progress.contains_key(&partition) {
+                self.unmarked.insert(partition, Flaw::Missing(names::progress(partition)));
+            }
+            if Place::to_model(promised.through) > self.through(partition) {
                 self.progress.insert(partition, promised.clone());
             }
         }

@@ -68,10 +68,12 @@ impl Inventory {
             });
         };
         let is_past_gap = survey.holes_at_end().any(|hole| matches!(hole.cause, Cause::Gap));
+        let promised = self.promise.as_ref().map_or(0, |it| it.last_epoch);
+        let reached = promised.max(self.progress.get(&FIRST).map_or(0, |it| it.based_epoch));
         let lack = match (survey.loss, &self.promise) {
             (Some(flaw), _) => flaw.into(),
-            (None, Some(promise)) if promise.last_epoch > last.0 => {
-                anyhow!("the backup is incomplete: it had reached epoch {}", promise.last_epoch)
+            _ if reached > last.0 => {
+                anyhow!("the backup is incomplete: it had reached epoch {reached}")
             }
             (None, None) if is_past_gap && !self.is_before_first_promise() => {
                 anyhow!("the backup is incomplete: it lacks a set of bases after its last gap")

@@ -71,28 +71,35 @@ impl Inventory {
         if recent.spans.is_empty() { self.survey(Epoch(0)).await } else { Ok(recent) }
     }
 
-    /// The last epoch before which a restore would not end in silence, if any one object were lost.
+    /// The last epoch before which a restore would not end in silence, whichever objects were lost.
     ///
-    /// A later epoch rests on an object that no other tells of: the first of a round of the upload that has not ended,
-    /// or the last base after a gap, before a promise has named it.
-    pub(crate) async fn last_told_twice(&mut self) -> Result<Option<Epoch>> {
+    /// A later epoch rests on objects that no mark tells of: those of a round of the upload that has not ended,
+    /// or the bases after a gap, before a promise has named them.
+    pub(crate) async fn last_marked(&mut self) -> Result<Option<Epoch>> {
         let promised = self.promised_epoch().filter(|it| it.0 > 0).unwrap_or(NEVER);
         let spans = self.survey_end().await?.spans;
         Ok(spans.iter().rfind(|span| *span.start() <= promised).map(|span| {
-            let logs = self.shapes.hosting(span.start().next()..span.end().next()).into_iter();
-            let ends = logs.filter_map(|(partition, epochs)| {
-                let told = self.told_twice.get(&partition).copied().unwrap_or_default().epoch;
-                (told < epochs.end).then(|| told.max(epochs.start).back(1))
-            });
-            ends.fold(*span.end(), Ord::min)
+            self.unmarked_in(span.clone()).map(|(_, from)| from.back(1)).fold(*span.end(), Ord::min)
         }))
+    }
+
+    /// The partitions whose marks end within a span, each with the first epoch that it lacks.
+    fn unmarked_in(
+        &self,
+        span: RangeInclusive<Epoch>,
+    ) -> impl Iterator<Item = (PartitionId, Epoch)> {
+        let logs = self.shapes.hosting(span.start().next()..span.end().next()).into_iter();
+        logs.filter_map(|(partition, epochs)| {
+            let marked = self.marked.get(&partition).copied().unwrap_or_default().epoch;
+            (marked < epochs.end).then(|| (partition, marked.max(epochs.start)))
+        })
     }
 }
 
 /// Whether a backup has reached an epoch that changed the configuration. Such an epoch has an entry in every
 /// partition's log, so it rests on segments alone, which are never overwritten.
 pub enum Arrival {
-    /// It can be restored, and has been promised.
+    /// It can be restored, and has been marked and promised.
     Confirmed,
     /// It is older than the bases, so wait for a later one.
     Missed,
@@ -106,8 +113,11 @@ impl Inventory {
         let is_promised = self.promised_epoch().is_none_or(|promised| promised >= epoch);
         Ok(match survey.spans.last().filter(|_| survey.is_open()) {
             Some(span) if epoch < *span.start() => Arrival::Missed,
-            Some(span) if epoch <= *span.end() && is_promised => Arrival::Confirmed,
-            Some(span) if epoch <= *span.end() => Arrival::Awaited([FIRST].into()),
+            Some(span) if epoch <= *span.end() => {
+                let unmarked = self.unmarked_in(*span.start()..=epoch).map(|it| it.0);
+                let awaited = BTreeSet::from_iter(unmarked.chain((!is_promised).then_some(FIRST)));
+                if awaited.is_empty() { Arrival::Confirmed } else { Arrival::Awaited(awaited) }
+            }
             _ => {
                 let due = survey.holes_at_end().filter(|hole| hole.epochs.start <= epoch);
                 let behind =

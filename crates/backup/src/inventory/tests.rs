@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, executor::block_on, future::ready};
-use lockstep_model::{Epoch, LogTime, log};
+use lockstep_model::{Epoch, LogTime, Zone, log};
 use lockstep_portable::{
     Branch, Encoded, Inheritance, Manifest, Place, Progress, Promise, Segment, Shape, SnapshotHead,
     pack,
@@ -104,7 +104,21 @@ impl Backup {
     }
 
     fn copy(&self, progress: &Progress) {
-        Reached::all_of(FIRST, progress).iter().for_each(|it| self.put(&it.path(), progress));
+        self.put(&Reached::of(FIRST, progress).path(), progress);
+    }
+
+    /// As these zones do, up to but not including the progress itself.
+    fn mark(&self, zones: &[Zone], progress: Progress) -> Progress {
+        let progress = Progress { has_marks: true, ..progress };
+        zones.iter().for_each(|&zone| self.put(&names::mark(FIRST, zone), &progress));
+        progress
+    }
+
+    /// Like a new one, but with marks.
+    fn marked() -> Backup {
+        let backup = Backup::new();
+        backup.store(&backup.mark(&Zone::ALL, progress(10, 10, 100)));
+        backup
     }
 
     fn store(&self, progress: &Progress) {
@@ -134,7 +148,7 @@ impl Backup {
     /// Where a check ends, and where a restore does.
     fn ends(&self) -> [u64; 2] {
         let mut inventory = self.inventory();
-        let checked = block_on(inventory.last_told_twice()).unwrap().unwrap();
+        let checked = block_on(inventory.last_marked()).unwrap().unwrap();
         [checked.0, block_on(inventory.survey_end()).unwrap().last_epoch().unwrap().0]
     }
 
@@ -205,29 +219,81 @@ fn epochs_that_were_left_out_before_an_older_base_arrived_are_no_loss() {
 }
 
 #[test]
-fn a_late_write_and_a_lost_or_damaged_copy_together_take_no_epoch_back() {
-    let idle = progress(10, 20, 200);
-    for (copy, is_damaged) in [(0, false), (0, true), (1, false), (1, true)] {
-        let backup = Backup::new();
-        backup.store(&idle);
-        backup.put(&names::progress(FIRST), &progress(10, 10, 100));
-        assert_eq!(backup.ends(), [19, 19]);
-        let (target, name) = (&backup.0.target, Reached::all_of(FIRST, &idle)[copy].path());
-        block_on(if is_damaged { target.put(&name, "?".into()) } else { target.delete(&name) })
-            .unwrap();
-        assert_eq!(backup.ends()[1], 19);
+fn whichever_objects_are_lost_or_damaged_a_restore_reaches_what_a_check_has_said_or_fails() {
+    let (mut reached, mut failed) = (0, 0);
+    for (is_idle, is_damaged) in [(false, false), (false, true), (true, false), (true, true)] {
+        // The round's progress has not arrived, or a sibling's late write has set it back.
+        let build = || {
+            let backup = Backup::marked();
+            let round = backup.mark(&[Zone(1)], progress(if is_idle { 10 } else { 20 }, 20, 200));
+            if is_idle {
+                backup.copy(&round)
+            } else {
+                backup.seal(10, 20, 200)
+            };
+            backup
+        };
+        assert_eq!(build().ends(), [19, 19]);
+        let list = |folder| block_on(build().0.list(folder, |it| Some(format!("{folder}/{it}"))));
+        let names = ["progress", "reached", "changes/0/0"].map(|it| list(it).unwrap()).concat();
+        for lost in 0..1 << names.len() {
+            let backup = build();
+            for (_, name) in names.iter().enumerate().filter(|(at, _)| lost >> at & 1 == 1) {
+                let target = &backup.0.target;
+                block_on(if is_damaged {
+                    target.put(name, "?".into())
+                } else {
+                    target.delete(name)
+                })
+                .unwrap();
+            }
+            match block_on(backup.inventory().newest()) {
+                Ok(plan) if plan.epoch == Epoch(19) => reached += 1,
+                Ok(plan) => panic!("it ends at {} without {lost:b} of {names:?}", plan.epoch),
+                Err(_) => failed += 1,
+            }
+        }
     }
+    assert!(reached > 4 && failed > 0);
 }
 
 #[test]
-fn a_check_does_not_vouch_for_a_round_that_has_stored_only_one_object() {
-    let (idle, busy) = (Backup::new(), Backup::new());
-    let silence = progress(10, 20, 200);
-    idle.put(&Reached::all_of(FIRST, &silence)[0].path(), &silence);
+fn a_late_write_and_a_lost_copy_together_take_no_epoch_back() {
+    let backup = Backup::marked();
+    backup.mark(&[Zone(1)], progress(10, 20, 200));
+    assert_eq!(backup.ends(), [19, 19]);
+}
+
+#[test]
+fn a_check_does_not_vouch_for_a_round_that_has_no_mark() {
+    let (idle, busy) = (Backup::marked(), Backup::marked());
+    idle.copy(&progress(10, 20, 200));
     busy.seal(10, 20, 200);
     assert_eq!([idle.ends(), busy.ends()], [[9, 19]; 2]);
-    busy.copy(&progress(20, 20, 200));
+    busy.mark(&[Zone(0)], progress(20, 20, 200));
     assert_eq!(busy.ends(), [19, 19]);
+}
+
+#[test]
+fn of_an_upload_without_marks_a_check_vouches_only_for_the_progress() {
+    let backup = Backup::new();
+    backup.seal(10, 20, 200);
+    backup.copy(&progress(20, 20, 200));
+    assert_eq!(backup.ends(), [9, 19]);
+    backup.store(&progress(20, 20, 200));
+    assert_eq!(backup.ends(), [19, 19]);
+}
+
+#[test]
+fn a_restore_fails_if_the_bases_after_a_gap_are_lost_together_with_their_promise() {
+    let backup = Backup::marked();
+    let gap = Gap { partition: FIRST, from: Epoch(10), to: Epoch(50), time: LogTime::default() };
+    backup.put(&gap.path(), &());
+    backup.promise(backup.mark(&[Zone(0)], progress(50, 60, 600)));
+    let end = || block_on(backup.inventory().newest()).ok().map(|plan| plan.epoch);
+    assert_eq!(end(), Some(Epoch(9)));
+    backup.mark(&[Zone(0)], Progress { based_epoch: 55, ..progress(50, 70, 700) });
+    assert_eq!(end(), None);
 }
 
 #[test]

@@ -143,7 +143,7 @@ impl Inventory {
     }
 
     /// The time that all partitions' uploads have reached, if this is the first epoch that they have yet to complete.
-    fn uploaded_ms(&self, epoch: Epoch) -> u64 {
+    pub fn uploaded_ms(&self, epoch: Epoch) -> u64 {
         let hosts = self.shapes.at(epoch).into_iter().flat_map(|shape| shape.hosts());
         let all = Vec::from_iter(hosts.map(|partition| self.progress.get(&partition)));
         let is_end = all.iter().flatten().any(|it| Place::to_model(it.through).epoch == epoch);

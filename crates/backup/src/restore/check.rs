@@ -105,7 +105,7 @@ impl Check {
 /// The plan for the last epoch that a check vouches for. It reads the segments with which a restore would go further.
 async fn safe_end(inventory: &mut Inventory, means: &Means) -> Result<Plan> {
     let newest = inventory.newest().await?;
-    let Some(epoch) = inventory.last_told_twice().await?.filter(|&it| it < newest.epoch) else {
+    let Some(epoch) = inventory.last_marked().await?.filter(|&it| it < newest.epoch) else {
         return Ok(newest);
     };
     let later = newest.pieces.iter().filter(|it| it.range.end > epoch.next().start());

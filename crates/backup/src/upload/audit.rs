@@ -56,7 +56,8 @@ impl Upload {
         let epoch = self.standing.get().unconfigured_from.max(resumed).back(1);
         let is_met = |it: &Promise| it.last_epoch >= epoch.0 && it.stuck_since_ms.is_none();
         let is_met = self.promise.borrow().1.as_ref().is_some_and(is_met);
-        (!is_met || self.withdrawal.borrow().is_some()).then_some(epoch)
+        let is_pending = self.withdrawal.borrow().is_some() || self.based_epoch.get() > Epoch(0);
+        (!is_met || is_pending).then_some(epoch)
     }
 
     async fn audit_once(&self) -> Result<()> {
@@ -74,6 +75,9 @@ impl Upload {
             (promise.horizon, promise.first_epoch) = (horizon.0, horizon.0);
         }
         let survey = inventory.survey_end().await?;
+        if self.awaits_mark(&promise, &survey) {
+            return Ok(());
+        }
         self.extend(&mut promise, &inventory, &survey, &standing);
         if self.setup.partition == FIRST && inventory.promised_epoch().is_some() {
             self.declare_for_removed(&inventory, &survey, &standing).await?;
@@ -100,6 +104,17 @@ impl Upload {
             ),
             _ => Ok(()),
         }
+    }
+
+    /// A promise may be lost together with the bases after a gap. So the progress tells of those first.
+    fn awaits_mark(&self, promise: &Promise, survey: &Survey) -> bool {
+        let start = survey.spans.last().map_or(0, |span| span.start().0);
+        let is_past_gap = promise.last_epoch > 0 && start > promise.last_epoch + 1;
+        let awaits = self.setup.partition == FIRST
+            && is_past_gap
+            && start > self.progress.borrow().based_epoch;
+        self.based_epoch.set(if awaits { Epoch(start) } else { Epoch(0) });
+        awaits
     }
 
     fn extend(

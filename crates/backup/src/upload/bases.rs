@@ -1,11 +1,13 @@
 //! Uploads bases. A new one spares a restore the changes before it, and lets those be deleted in time.
 
+use std::time::Duration;
+
 use anyhow::{Result, anyhow, ensure};
 use lockstep_executor::query::Unanswered;
 use lockstep_model::{Epoch, log};
-use lockstep_portable::{Label, Manifest, Place};
+use lockstep_portable::{Label, Manifest, Place, Progress};
 
-use super::{Job, Upload, pages::Copied};
+use super::{Job, Upload, pages::Copied, turn::MAX_DOUBLINGS};
 use crate::{
     history::History,
     names::{self, BaseName},
@@ -27,9 +29,13 @@ impl Upload {
         loop {
             self.host.sleep(rest).await;
             let renewed = match self.renew_base(&mut newest).await {
-                Err(refusal) if refusal.is::<Unanswered>() && self.is_wanted(newest) => {
-                    let is_lasting = self.host.now() - answered_at >= tuning.gap_timeout;
-                    Err(if is_lasting {
+                Err(refusal) if refusal.is::<Unanswered>() => {
+                    let refused_for = self.host.now() - answered_at;
+                    if refused_for >= self.snapshot_patience() {
+                        self.turns_given_up.update(|it| it + 1);
+                        self.gives_up.set(true);
+                    }
+                    Err(if refused_for >= tuning.gap_timeout && self.is_wanted(newest) {
                         anyhow!("it cannot take a base: {refusal}")
                     } else {
                         refusal
@@ -47,6 +53,11 @@ impl Upload {
         }
     }
 
+    /// How long it waits for a snapshot before it gives up the turn. Its siblings may fare no better, so that grows.
+    pub(super) fn snapshot_patience(&self) -> Duration {
+        self.setup.tuning.min_turn * (2 << self.turns_given_up.get().min(MAX_DOUBLINGS))
+    }
+
     async fn renew_base(&self, newest: &mut Option<Newest>) -> Result<()> {
         if self.is_due(*newest) && self.is_sibling_basing().await? {
             return Ok(());
@@ -58,6 +69,7 @@ impl Upload {
         if self.is_due(*newest) {
             self.objects.get::<Label>(names::LABEL).await?;
             self.with_notice(self.take_base()).await?;
+            self.turns_given_up.set(0);
         }
         Ok(())
     }
@@ -123,7 +135,9 @@ impl Upload {
     /// show the loss.
     async fn await_changes(&self, epoch: Epoch, branch: log::Branch) -> Result<()> {
         let end = epoch.next().start();
-        while Place::to_model(self.progress.borrow().through) < end {
+        // The first progress is only in memory, and would look lost beside a manifest.
+        let is_past = |it: &Progress| Place::to_model(it.through) >= end && it.site.is_some();
+        while !is_past(&self.progress.borrow()) {
             self.host.sleep(self.setup.tuning.interval / 20).await;
         }
         let fork = History::on([branch], end).fork(&History::of(&self.progress.borrow()));

@@ -14,7 +14,7 @@ use lockstep_portable::{
     Branch, Place, Progress, Segment, SegmentBlock, Shape, StoredShape, blocks,
 };
 
-use super::{Inheritance, Job, MAX_OUTDATED, Upload, leads::note_leap, stock::Stock};
+use super::{Inheritance, Job, MAX_OUTDATED, Upload, leads::note_leap, stock::Stock, turn::Turn};
 use crate::{
     history::History,
     inventory::FIRST,
@@ -35,8 +35,8 @@ struct Memory {
     overtaken_at: Option<Time>,
     /// The last that was stored, and up to where the log is known to have no other.
     shape: Option<(Arc<Shape>, Position)>,
-    /// The copies of the last progress that this replica has stored, with its `resumed_epoch` and `wall_ms`.
-    copies: (Vec<String>, u64, u64),
+    /// The copy of the last progress that this replica has stored, with its `resumed_epoch` and `wall_ms`.
+    copy: (Option<String>, u64, u64),
     /// Up to where the segments are known to agree with the state that was restored at that time.
     compared: Option<(Position, Time)>,
 }
@@ -68,7 +68,15 @@ impl Upload {
     pub(super) async fn delete_outdated(&self, names: Receiver<String>) {
         let mut batches = names.ready_chunks(MAX_OUTDATED);
         while let Some(batch) = batches.next().await {
-            self.note(Job::Deletion, self.objects.delete(batch).await);
+            // A busy partition may have no other copy to delete, and so could not tell when the target works again.
+            while self.note(Job::Deletion, self.objects.delete_surely(&batch).await).is_none()
+                && self.has_turn.get()
+            {
+                self.host.sleep(self.setup.tuning.interval).await;
+            }
+            if !self.has_turn.get() {
+                self.note(Job::Deletion, Ok(()));
+            }
         }
     }
 
@@ -79,7 +87,11 @@ impl Upload {
         self.has_turn.set(matches!(turn, Ok(true)));
         if !turn? {
             self.note(Job::Deletion, Ok(()));
+            self.gives_up.set(false);
             return Ok(tuning.interval / 2);
+        } else if self.gives_up.take() {
+            tracing::warn!("it cannot take a base, and leaves the backup to a sibling");
+            return Ok(Turn::handover_time(tuning));
         }
         let (standing, mut before) = (self.standing.get(), self.progress.borrow().clone());
         self.compare_end(Place::to_model(before.sealed), memory).await?;
@@ -104,7 +116,7 @@ impl Upload {
             let is_gap = is_gap.or(self.has_waited(from, memory).then_some(true)).ok_or(error)?;
             memory.overtaken_at = is_trimmed.then(|| self.host.now());
             let progress = self.skip(before, resume_at, is_gap).await?;
-            return self.store(progress, memory).await.map(|()| Duration::ZERO);
+            return self.store(progress, false, memory).await.map(|()| Duration::ZERO);
         }
 
         let through = Place::to_model(progress.through);
@@ -138,7 +150,8 @@ impl Upload {
         }
         note_leap(&before, &mut progress);
         self.note_history(&mut progress);
-        if draft.bytes > 0 {
+        let has_segment = draft.bytes > 0;
+        if has_segment {
             let began = self.host.now();
             self.seal(&before, &mut progress, draft).await?;
             let time = self.host.now() - began;
@@ -149,7 +162,7 @@ impl Upload {
                 return Ok(tuning.interval / 2);
             }
         }
-        self.store(progress, memory).await?;
+        self.store(progress, has_segment, memory).await?;
         Ok(match memory.overtaken_at {
             _ if through < present && read.is_ok() => Duration::ZERO,
             Some(at) if self.host.now() - at < HURRY_FACTOR * tuning.gap_timeout => {
@@ -300,8 +313,14 @@ impl Upload {
         progress.branch = progress.branches.last().copied();
     }
 
-    async fn store(&self, mut progress: Progress, memory: &mut Memory) -> Result<()> {
+    async fn store(
+        &self,
+        mut progress: Progress,
+        has_segment: bool,
+        memory: &mut Memory,
+    ) -> Result<()> {
         (progress.zone, progress.site) = (self.setup.zone.0.into(), Some(self.setup.site.clone()));
+        progress.based_epoch = progress.based_epoch.max(self.based_epoch.get().0);
         progress.first_restorable_ms = self.first_restorable_ms.get();
         if let (number, Some(promise)) = &*self.promise.borrow() {
             let stuck_since_ms = promise.stuck_since_ms.filter(|_| self.audits.get());
@@ -326,18 +345,21 @@ impl Upload {
             let failures = jobs.map(|job| &report.failures[job as usize]);
             progress.failure = failures.into_iter().flatten().next().cloned().unwrap_or_default();
         });
-        let copies = Reached::all_of(self.setup.partition, &progress);
-        let copies = Vec::from_iter(copies.iter().map(Reached::path));
-        for copy in &copies {
+        // A turn's first round stores one in any case, so that the next shows whether the target deletes.
+        let needs_copy = !has_segment || memory.stock.marks_tended_at.is_none();
+        let copy = needs_copy.then(|| Reached::of(self.setup.partition, &progress).path());
+        if let Some(copy) = &copy {
             self.objects.put(copy, &progress).await?;
         }
+        self.mark(&mut progress, &mut memory.stock.marks_tended_at).await?;
         let Progress { resumed_epoch, wall_ms, .. } = progress;
-        let (mut outdated, their_epoch, their_ms) =
-            std::mem::replace(&mut memory.copies, (copies, resumed_epoch, wall_ms));
+        let (outdated, its_epoch, its_ms) =
+            std::mem::replace(&mut memory.copy, (copy, resumed_epoch, wall_ms));
         // One from before a gap may be all that tells of a stretch without entries, and any may be all that tells its time.
-        let are_spare = their_epoch == resumed_epoch && their_ms <= wall_ms;
-        outdated.retain(|it| are_spare && !memory.copies.0.contains(it));
-        outdated.into_iter().for_each(|name| _ = self.outdated.borrow_mut().try_send(name));
+        let is_spare = its_epoch == resumed_epoch && its_ms <= wall_ms && outdated != memory.copy.0;
+        if let Some(name) = outdated.filter(|_| is_spare) {
+            _ = self.outdated.borrow_mut().try_send(name);
+        }
         self.objects.put(&names::progress(self.setup.partition), &progress).await?;
         memory.compared = Some((Place::to_model(progress.sealed), self.standing.get().restored_at));
         self.publish(progress);

@@ -4,7 +4,7 @@
 //! whoever wrote that last has the *turn* (`turn`). Two that both believe so only waste some work. The one whose turn
 //! it is does five things side by side:
 //!
-//! - `changes` uploads the change log, once a second, after taking `stock`. `gaps` declares what it cannot get, and `overruled` replaces what a repair has found wrong.
+//! - `changes` uploads the change log, once a second, after taking `stock`, and `marks` how far it has got. `gaps` declares what it cannot get, and `overruled` replaces what a repair has found wrong.
 //! - `bases` uploads the `pages` of a snapshot whenever a restore needs one, or the last has become too old. `basing` keeps siblings from that meanwhile.
 //! - `audit` finds what can be restored, and stores that as a promise. Partition 0 does that for all.
 //! - `scrub` looks for damage, and `prune` deletes what is past the retention. Partition 0 does both for all too.
@@ -20,6 +20,7 @@ mod basing;
 mod changes;
 mod gaps;
 mod leads;
+mod marks;
 mod overruled;
 mod pages;
 mod prune;
@@ -126,6 +127,12 @@ struct Upload {
     loses_changes: Cell<bool>,
     /// Whether the audit comes with this partition's turn.
     audits: Cell<bool>,
+    /// Where the span after a gap begins, while the audit waits for the progress to tell of that.
+    based_epoch: Cell<Epoch>,
+    /// Set when a sibling should have the turn, since this replica cannot take a base.
+    gives_up: Cell<bool>,
+    /// How often it has done so since its last base.
+    turns_given_up: Cell<u32>,
     /// The number of the last promise that is known, and what the last audit has found.
     promise: RefCell<(u64, Option<Promise>)>,
     /// A horizon and its bases, until a promise has withdrawn the other bases up to it.
@@ -150,6 +157,9 @@ pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc
         slowest_page: Cell::default(),
         slowest_round: Cell::default(),
         loses_changes: Cell::default(),
+        based_epoch: Cell::default(),
+        gives_up: Cell::default(),
+        turns_given_up: Cell::default(),
         audits,
         promise,
         withdrawal,

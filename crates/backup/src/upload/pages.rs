@@ -9,14 +9,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use futures::{
     StreamExt, TryStreamExt,
     future::{Either, select},
     stream::FuturesUnordered,
 };
-use lockstep_executor::query::{Lease, Query, Reply, Section, SnapshotPage, SnapshotPart};
+use lockstep_executor::query::{
+    Lease, Query, Reply, Section, SnapshotPage, SnapshotPart, Unanswered,
+};
 use lockstep_model::{Digest, Epoch, LogTime, Slot, log};
 use lockstep_portable::{BasePart, Branch, Manifest, SnapshotHead, StoredShape, pack, unpack};
 
@@ -96,8 +98,14 @@ impl Upload {
     }
 
     async fn open_snapshot(&self) -> Result<Snapshot> {
-        let Reply::Snapshot { lease, branch, .. } = self.host.ask(Query::OpenSnapshot).await?
+        // A replica whose disk hangs never answers.
+        let asked = self.host.ask(Query::OpenSnapshot);
+        let Either::Left((answer, _)) =
+            select(asked, self.host.sleep(self.snapshot_patience())).await
         else {
+            bail!(Unanswered::Busy)
+        };
+        let Reply::Snapshot { lease, branch, .. } = answer? else {
             unreachable!("the core answers in kind")
         };
         let head = async { Ok(unpack(&self.page(lease, SnapshotPart::Head).await?.data)?) }.await;

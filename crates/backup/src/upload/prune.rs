@@ -91,7 +91,7 @@ impl Upload {
         // Oldest first, so that the bases that are left at any point have their changes.
         for base in objects.bases(names::BASES).await? {
             if base.epoch <= horizon && !bases.contains(&base) {
-                objects.delete([base.manifest()]).await?;
+                objects.delete_surely(&[base.manifest()]).await?;
                 objects.delete_pages(base).await?;
             }
         }

@@ -12,7 +12,7 @@ use std::{ops::Range, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join;
 use lockstep_executor::query::{Query, Reply, Standing, Unanswered};
-use lockstep_model::{Epoch, Position, Zone, log};
+use lockstep_model::{Epoch, Position, Time, Zone, log};
 use lockstep_portable::{Entry, Label, Place, Progress, Segment, blocks, entry::Kind};
 
 use super::{
@@ -36,6 +36,8 @@ const COMPARED_SEGMENTS: usize = 4;
 #[derive(Default)]
 pub struct Stock {
     pub turn: Turn,
+    /// When it last made sure of the siblings' marks in this turn.
+    pub marks_tended_at: Option<Time>,
     /// The last comparison with the change log: up to where, under which branch, and whether they agreed.
     compared: Option<((Position, log::Branch), bool)>,
     has_disputed: bool,
@@ -92,6 +94,8 @@ impl Upload {
         );
         let (writer, through) = (Zone(0).plus(progress.zone), Place::to_model(progress.through));
         let (seen, now) = (Seen { writer, through, lag }, self.host.now());
+        stock.turn.has_given_up = self.turns_given_up.get() > 0;
+        stock.marks_tended_at.take_if(|_| !self.has_turn.get());
         let is_mine = stock.turn.is_mine(self.setup.zone, seen, now, &self.setup.tuning)
             && self.follow_first(progress, live_branch).await?;
         let failure = std::mem::take(&mut progress.failure);
@@ -101,8 +105,11 @@ impl Upload {
         *progress = self.furthest(progress.clone());
         if is_mine && !self.has_turn.get() {
             let (copies, _) = try_join(self.objects.copies(&[]), self.objects.is_owned()).await?;
-            let known = (self.setup.partition, &*progress);
-            let further = self.objects.progress_beyond(known, &copies).await?;
+            let (known, marks) = (
+                (self.setup.partition, &*progress),
+                self.objects.marks(self.setup.partition).await?,
+            );
+            let further = self.objects.progress_beyond(known, &marks, &copies).await?;
             // A base that came before the first progress would make that look lost.
             if let Some(further) = further.filter(|_| progress.branch.is_some()) {
                 *progress = further;
@@ -163,8 +170,8 @@ impl Upload {
             promise.1.as_ref().and_then(|it| it.progress.get(self.setup.partition.index()));
         let all = promised.into_iter().chain([&*known, &stored]);
         let furthest = all.max_by_key(|it| Place::to_model(it.through)).expect("there are two");
-        let Progress { first_promise, last_promise, .. } = stored;
-        Progress { first_promise, last_promise, ..furthest.clone() }
+        let Progress { first_promise, last_promise, has_marks, .. } = stored;
+        Progress { first_promise, last_promise, has_marks, ..furthest.clone() }
     }
 
     /// Learns of partition 0's last promise. Says whether that partition is known to upload this cluster's history.

@@ -1,4 +1,4 @@
-//! Which of a partition's replicas uploads. Nothing but cost depends on the answer.
+//! Which of a partition's replicas uploads. Whoever makes no progress, with the changes or with a base, loses the turn.
 //!
 //! From outside, an uploader behind a slow link looks like one that has stopped. Siblings that kept taking over would
 //! send each segment three times, perhaps over the same link. So they grow more patient until the upload has caught up.
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lockstep_model::{Position, Time, Zone, tuning::BackupTuning};
 
-const MAX_DOUBLINGS: u32 = 6;
+pub const MAX_DOUBLINGS: u32 = 6;
 
 #[derive(Default)]
 pub struct Turn {
@@ -17,6 +17,8 @@ pub struct Turn {
     /// Since the upload fell behind: how often the writer has changed, and the longest that a segment has taken here.
     handovers: u32,
     segment_time: Duration,
+    /// Whether this replica's last turn ended because it could take no base. It then tries last.
+    pub has_given_up: bool,
 }
 
 /// What the partition's progress says now.
@@ -32,8 +34,8 @@ impl Turn {
     /// A replica keeps the turn until a sibling takes it. It takes the turn from one that has stopped, or that has
     /// had its chance and is still behind. The next zone tries first, so that two seldom take it at once.
     pub fn is_mine(&mut self, me: Zone, seen: Seen, now: Time, tuning: &BackupTuning) -> bool {
-        let is_last = me != seen.writer.plus(1);
-        let patience = tuning.takeover_timeout + tuning.interval * u32::from(is_last);
+        let rank = if self.has_given_up { 2 } else { u32::from(me != seen.writer.plus(1)) };
+        let patience = tuning.takeover_timeout + tuning.interval * rank;
         let is_behind = seen.lag > patience + tuning.interval;
         if !is_behind {
             (self.handovers, self.segment_time) = Default::default();
@@ -46,6 +48,11 @@ impl Turn {
         seen.writer == me
             || stopped_for >= patience + 2 * self.segment_time
             || is_behind && held_for >= chance
+    }
+
+    /// For how long the holder must stand still, so that even the last in line takes over.
+    pub fn handover_time(tuning: &BackupTuning) -> Duration {
+        tuning.takeover_timeout + 4 * tuning.interval
     }
 
     /// This replica has needed so long to store a segment.

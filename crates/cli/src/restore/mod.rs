@@ -372,7 +372,9 @@ impl Job {
             deed.write(cluster_path, cluster)?;
             ClusterFile::pin(cluster_path, founding)?;
         }
-        let wall_ms = charter.genesis.wall_ms;
+        // A quiet cluster's last write may be long before the backup's end.
+        let end_ms = if is_by_time { 0 } else { inventory.uploaded_ms(plan.epoch.next()) };
+        let wall_ms = charter.genesis.wall_ms.max(end_ms.saturating_sub(1));
         folders.finish()?;
         Ok(Restored { founding, wall_ms, rows, proof })
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lockstep_executor::row_order;
 use lockstep_model::{
     Blob, Config, Digest, Epoch, IdKind, LogTime, NodeId, Outcome, PartitionId, Position, Row,
-    Slot, StateHash, catalog::Catalog, change_log::Block, codec, txn::Op,
+    Slot, StateHash, Zone, catalog::Catalog, change_log::Block, codec, txn::Op,
 };
 use lockstep_portable::{
     self as portable, Entry, SlotPage, SnapshotHead, Transaction, blocks, entry::Kind, hash_from,
@@ -145,6 +145,11 @@ impl World {
         }
         if self.has_any_rot() {
             return;
+        } else if self.has_rot(NodeId::Replica(partition, Zone(0))) {
+            // A reader refuses a row that has rotted in the store, as long as the hashes are right.
+            let stated =
+                head.slot_hashes.iter().map(|it| hash_from(&it.hash).expect("a hash")).sum();
+            return assert_eq!(Some(stated), self.oracle.rows_hash(epoch, partition), "at {epoch}");
         }
 
         let mut serial = Vec::from_iter(self.past().rows_at(epoch, self.oracle.rows().clone()));

@@ -436,17 +436,17 @@ fn update(world: &mut World, mutation: Mutation) {
     world.demand("it is saved", |world| world.answer(sent).is_some());
 }
 
-/// One partition with a backup, in which this replica will compute a wrong row from the key `coins`.
+/// One partition with a backup, in which this replica will compute a wrong row from Ann's coins.
 fn with_rotten_coins(rotten: NodeId) -> World {
     let mut world = recording(|it| {
         (it.topology.partitions, it.backup_retention_s) = (1, Some(3600));
         it.request_gap_us = 3600 * SECOND;
     });
-    update(&mut world, Mutation::Put("coins".into(), "100".into()));
+    update(&mut world, Mutation::Put("{ann}/coins".into(), "100".into()));
     demand_backup(&mut world);
     world.renew_no_bases();
     world.run_for(6 * SECOND);
-    world.rot_row(rotten, b"coins");
+    world.rot_row(rotten, b"{ann}/coins");
     world.crash(rotten, MS);
     world.run_for(SECOND);
     world.expect_wrong_loan(30 * SECOND);
@@ -460,7 +460,7 @@ fn no_reader_and_no_backup_gets_a_row_that_a_repair_will_overrule() {
         world.excuse_no_rot_in_backups();
         // Its siblings find out late.
         [1, 2].into_iter().for_each(|it| world.pause(replica(0, (zone + it) % 3), 1200 * MS));
-        update(&mut world, Mutation::Deposit("coins".into(), 1));
+        update(&mut world, Mutation::Deposit("{ann}/coins".into(), 1));
         check_for(&mut world, 4 * SECOND);
         demand_backup(&mut world);
         world.check_restores();
@@ -473,7 +473,7 @@ fn a_backup_replaces_what_a_lone_replica_has_uploaded_once_a_repair_overrules_th
     let mut world = with_rotten_coins(replica(0, 0));
     [1, 2].into_iter().for_each(|zone| world.crash(replica(0, zone), 12 * SECOND));
     for _ in 0..3 {
-        update(&mut world, Mutation::Deposit("coins".into(), 1));
+        update(&mut world, Mutation::Deposit("{ann}/coins".into(), 1));
         demand_backup(&mut world);
     }
     assert_eq!(world.tally().seen[Seen::CorruptionFound], 0);
