@@ -138,7 +138,7 @@ def test_an_export_carries_a_timer_and_a_procedure_cannot_forge_one(
 ) -> None:
     cluster.run("put", "{moved}/jammed", "1")
     cluster.run("call", "game.arm", "moved", "0")
-    exported = cluster.run("export", "--prefix", "{lockstep/timers/")
+    exported = cluster.run("export", "--rows-only", "--prefix", "{lockstep/timers/")
     cluster.run("call", "game.disarm", "moved")
     key = json.loads(exported.splitlines()[0])["key"]
     with pytest.raises(lockstep.Aborted, match="reserved"):

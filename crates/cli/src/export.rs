@@ -31,10 +31,10 @@ Examples:
   lockstep export > rows.jsonl
   lockstep export --prefix '{alice}/'")]
 pub struct Args {
-    /// Only the keys that begin with this, and no receipts. It is quickest with a whole {tag}
+    /// Only the keys that begin with this, and all receipts. It is quickest with a whole {tag} and --rows-only
     #[arg(long)]
     prefix: Option<OsString>,
-    /// Leave out timers and receipts. Where such an export is imported, a chosen id runs again
+    /// Leave out timers, sent calls and receipts. Such an export is for other tools, and not for a move
     #[arg(long)]
     rows_only: bool,
     #[command(flatten)]
@@ -43,7 +43,7 @@ pub struct Args {
 
 pub async fn run(Args { prefix, rows_only, connection }: Args) -> anyhow::Result<Exit> {
     let client = connection.open().await?;
-    if prefix.is_none() && !rows_only {
+    if !rows_only {
         crate::previous::defer_for(&client).await?;
     }
     let export = Arc::new(Export {

@@ -10,9 +10,9 @@ use std::{
     },
 };
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use indicatif::HumanCount;
-use lockstep_export::import::{self, Checked, Run};
+use lockstep_export::import::{self, CallsWait, Checked, Run};
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
@@ -48,6 +48,9 @@ pub struct Args {
     /// Load every row, even those that an import of this file has loaded before. That overwrites later writes
     #[arg(long)]
     restart: bool,
+    /// Replace rows although the cluster has sent calls or timers that the file lacks. Those still run
+    #[arg(long)]
+    keep_calls: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -59,7 +62,7 @@ enum Format {
 }
 
 pub async fn run(
-    Args { file: path, format, no_header, restart, connection }: Args,
+    Args { file: path, format, no_header, restart, keep_calls, connection }: Args,
 ) -> anyhow::Result<Exit> {
     let client = connection.open().await?;
     crate::previous::defer_for(&client).await?;
@@ -88,7 +91,13 @@ pub async fn run(
     }
 
     let (rows, receipts) = (file.rows, file.receipts);
-    let run = Run::open(client, file, restart).await.context(failed)?;
+    let run = match Run::open(client, file, restart, keep_calls).await {
+        Err(error) if error.is::<CallsWait>() => bail!(
+            "{failed}: {error}. `lockstep timers` lists them. Cancel those whose senders the import \
+             undoes, or they pay twice, and add --keep-calls if the others are to run"
+        ),
+        opened => opened.context(failed)?,
+    };
     if run.was_finished() {
         note(
             "these rows have been imported before, so nothing is changed: add --restart to load them again",

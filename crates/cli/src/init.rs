@@ -225,8 +225,10 @@ pub async fn attempt(client: &Client, pin: Option<Founding>) -> anyhow::Result<P
             if !unsure.is_empty() {
                 return Ok(Progress::WaitsFor(unsure));
             }
-            let charter =
-                Charter { genesis: Genesis::empty(lockstep_platform::secret()), founders };
+            let is_apart =
+                client.standings(NODE_TIMEOUT).await?.iter().all(|it| it.takes_start_time);
+            let genesis = if is_apart { Genesis::empty_and_apart } else { Genesis::empty };
+            let charter = Charter { genesis: genesis(lockstep_platform::secret()), founders };
             let nodes: Vec<_> = standings.into_keys().collect();
             // Nobody else may see this charter unless the first node has taken it.
             if !deliver(client, nodes[0], &charter).await? {

@@ -4,7 +4,8 @@ use std::{ffi::OsString, os::unix::ffi::OsStrExt};
 
 use chrono::{DateTime, SecondsFormat, Utc};
 use futures::future::join_all;
-use lockstep_client::{Answer, Client, Error, Range, Read, Update, api::Row};
+use lockstep_client::{Answer, Client, Error, Update, api::Row};
+use lockstep_export::import::read_queue;
 use lockstep_frontend::data_json;
 use lockstep_model::timer::{self, Setting, Timer, parcel};
 use serde_json::json;
@@ -17,7 +18,6 @@ use crate::{
     transact::report,
 };
 
-const ROWS_PER_PAGE: u32 = 1000;
 const OVERDUE_MS: u64 = 20_000;
 
 /// List the timers that procedures have set and the calls that they have sent, the earliest first
@@ -133,18 +133,22 @@ async fn take_from_parcel(
     timer: &Timer,
 ) -> Result<Option<Update>, Error> {
     let mut update = None;
-    read_queue(client, queue, |rows| {
-        for Row { key, value } in rows.iter().filter(|it| parcel::is_key(&it.key)) {
-            if let Some((_, others)) = parcel::without(value, timer) {
-                let checked = Update::new().equals(key, value);
-                update = Some(if others.is_empty() {
-                    checked.delete(key)
-                } else {
-                    checked.put(key, others)
-                });
+    read_queue(
+        |it| client.execute(it),
+        queue,
+        |rows| {
+            for Row { key, value } in rows.iter().filter(|it| parcel::is_key(&it.key)) {
+                if let Some((_, others)) = parcel::without(value, timer) {
+                    let checked = Update::new().equals(key, value);
+                    update = Some(if others.is_empty() {
+                        checked.delete(key)
+                    } else {
+                        checked.put(key, others)
+                    });
+                }
             }
-        }
-    })
+        },
+    )
     .await?;
     Ok(update)
 }
@@ -156,41 +160,24 @@ async fn list_queue(
     args: &Args,
 ) -> Result<(usize, Vec<(Timer, Setting)>), Error> {
     let (mut count, mut timers) = (0, Vec::new());
-    read_queue(client, queue, |rows| {
-        let set =
-            rows.iter().filter_map(|it| Some((Timer::of_key(&it.key)?, setting_of(&it.value))));
-        let parcels = rows.iter().filter(|it| parcel::is_key(&it.key));
-        let sent = parcels.flat_map(|it| parcel::calls(&it.value));
-        let sent = sent.map(|it| (it.timer, Setting { due_ms: it.due_ms, ..Setting::default() }));
-        let wanted =
-            set.chain(sent).filter(|(_, setting)| !setting.reason.is_empty() || !args.failing);
-        timers.extend(wanted.inspect(|_| count += 1));
-        keep_earliest(&mut timers, args.limit);
-    })
+    read_queue(
+        |it| client.execute(it),
+        queue,
+        |rows| {
+            let set =
+                rows.iter().filter_map(|it| Some((Timer::of_key(&it.key)?, setting_of(&it.value))));
+            let parcels = rows.iter().filter(|it| parcel::is_key(&it.key));
+            let sent = parcels.flat_map(|it| parcel::calls(&it.value));
+            let sent =
+                sent.map(|it| (it.timer, Setting { due_ms: it.due_ms, ..Setting::default() }));
+            let wanted =
+                set.chain(sent).filter(|(_, setting)| !setting.reason.is_empty() || !args.failing);
+            timers.extend(wanted.inspect(|_| count += 1));
+            keep_earliest(&mut timers, args.limit);
+        },
+    )
     .await?;
     Ok((count, timers))
-}
-
-/// Gives all of a queue's rows, page by page.
-async fn read_queue(client: &Client, queue: u8, mut take: impl FnMut(&[Row])) -> Result<(), Error> {
-    let (prefix, mut after, mut limit) = (timer::queue_prefix(queue), None, ROWS_PER_PAGE);
-    loop {
-        let range = Range::new(&*prefix, limit);
-        let range = after.iter().fold(range, Range::after);
-        let rows = match client.execute(Read::new().range(range)).await {
-            // A parcel can be far larger than a timer.
-            Answer::Aborted(_, why) if why.code == "too_large" && limit > 1 => {
-                limit /= 2;
-                continue;
-            }
-            answer => answer.committed()?.rows,
-        };
-        take(&rows);
-        match rows.get(limit as usize - 1) {
-            Some(last) => after = Some(last.key.clone()),
-            None => return Ok(()),
-        }
-    }
 }
 
 /// A timer that never gets its turn has no failure on record.

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Config, Digest, HashKey, LogTime, Settings, StateHash, Zone,
+    Blob, Change, Config, Digest, Epoch, HashKey, LogTime, Settings, StateHash, Zone,
     catalog::{BuildChange, Catalog},
     codec, first_variant, limits,
     log::Stamp,
@@ -368,6 +368,10 @@ pub fn stored_summary(store: &dyn View) -> Result<Option<Summary>, Fault> {
 /// The same, with all else that a replica holds in memory.
 pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<Restored>, Fault> {
     let Some(mut summary) = stored_summary(store)? else { return Ok(None) };
+    if summary.admitted.epoch == Epoch(0) {
+        // Another cluster may have run an id with an earlier date.
+        summary.records.forgotten_before = settings.genesis.time;
+    }
     summary.catalog.restore_code(|digest| read_build(store, digest))?;
     let records = Records::restore(store, settings, summary.records.clone(), summary.time)?;
     let slot_sums = SlotSums::read(store)?;

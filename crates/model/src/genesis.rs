@@ -10,13 +10,16 @@
 //! Invariant: stores are filled only for a genesis after epoch 0, because epoch 0 stands for "has
 //! nothing".
 
-use std::{fmt, sync::Arc};
+use std::{fmt, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Config, Epoch, HashKey, LogTime, Topology, codec::FORMAT_VERSION, era::Era, log::Stamp,
+    Config, Digest, Epoch, HashKey, LogTime, Topology, codec::FORMAT_VERSION, era::Era, log::Stamp,
 };
+
+/// A cluster that began at 0 takes three years to get here. From the end, it takes 19 to reach what is taken for Unix time.
+const START_TIMES_MS: Range<u64> = 100_000_000_000..400_000_000_000;
 
 /// The default is for tests: its secret is no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +75,19 @@ impl Genesis {
             founding: None,
             era: None,
         }
+    }
+
+    /// The same, but its log time begins at a random point. A dated id can run only just after its date, so one that
+    /// has run in another cluster cannot run here too, once an import has brought its writes.
+    pub fn empty_and_apart(secret: Secret) -> Genesis {
+        let lot = Digest::of(&[b"start time", &secret.0]).short();
+        let millis = START_TIMES_MS.start + lot % (START_TIMES_MS.end - START_TIMES_MS.start);
+        Genesis { time: LogTime { millis }, ..Genesis::empty(secret) }
+    }
+
+    /// Whether it is one of those two.
+    pub fn is_empty(&self) -> bool {
+        [Genesis::empty, Genesis::empty_and_apart].iter().any(|new| *self == new(self.secret))
     }
 
     pub fn first_config(&self, topology: Topology) -> Arc<Config> {

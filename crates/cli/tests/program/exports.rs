@@ -95,7 +95,12 @@ async fn an_export_needs_its_right_gives_only_rows_and_fails_unless_it_is_whole(
     let summary: Value = serde_json::from_str(all.err.lines().last().unwrap()).unwrap();
     assert_eq!(summary["rows_hash"], site.json(0, "verify --timeout 120")["rows_hash"]);
     for (prefix, found) in [("{ann}/", ann), ("{b", bob), ("{nobody}", "")] {
-        assert_eq!(site.expect(0, &format!("export --prefix {prefix}")).out.trim(), found);
+        let rows = site.expect(0, &format!("export --rows-only --prefix {prefix}")).out;
+        assert_eq!(rows.trim(), found);
+        let all = site.expect(0, &format!("export --prefix {prefix}")).out;
+        let (receipts, rest): (Vec<_>, Vec<_>) =
+            all.lines().partition(|it| it.contains("receipt "));
+        assert_eq!((receipts.len(), rest.concat()), (1, found.into()));
     }
     assert!(site.json(0, "config")["recording_until_ms"].is_u64());
 

@@ -33,7 +33,7 @@ fn send(site: &Site, line: &str) -> Value {
 
 /// All that a cluster holds, but for the records of ids.
 fn state(site: &Site) -> Value {
-    let parts = ["export --rows-only", "export --prefix {lockstep/timers/"];
+    let parts = ["export --rows-only", "export --rows-only --prefix {lockstep/timers/"];
     let exported = parts.map(|line| site.expect(0, line).out).concat();
     let mut rows = Vec::from_iter(exported.lines());
     rows.sort_unstable();

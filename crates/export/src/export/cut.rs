@@ -10,11 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::{
-    StreamExt, TryStreamExt,
-    future::{join_all, ready},
-    stream::FuturesUnordered,
-};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use lockstep_client::{Answer, BackupError, ChangeReader, Client, Error, Snapshot};
 use lockstep_model::{Epoch, HashKey, NodeId, PartitionId, Slot, StateHash, Zone};
 use lockstep_portable::{Shape, SnapshotHead, blocks, entry::Kind, hash_from, unpack};
@@ -30,8 +26,9 @@ const LOGS_AT_ONCE: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(60);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(100);
-/// After either of these, the export goes on without a spare.
-const SPARE_ATTEMPTS: usize = 3;
+/// Each snapshot takes a checkpoint, so the third replica is asked only after this long.
+const THIRD_DELAY: Duration = Duration::from_secs(1);
+/// After this, the export goes on without a spare.
 const SPARE_WAIT: Duration = Duration::from_secs(4);
 
 pub struct Cut {
@@ -65,10 +62,17 @@ pub struct Base {
 #[error("a partition has joined or retired")]
 struct Resized;
 
-/// Of the whole cluster, or `only` of one slot.
-pub async fn take(client: &Client, only: Option<Slot>, opened: &Opened) -> Result<Cut> {
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    /// Set if one slot has all the rows.
+    pub only: Option<Slot>,
+    /// Of all slots.
+    pub has_receipts: bool,
+}
+
+pub async fn take(client: &Client, wanted: Wanted, opened: &Opened) -> Result<Cut> {
     loop {
-        match attempt(client, only, opened).await {
+        match attempt(client, wanted, opened).await {
             Err(error) if error.is::<Resized>() => {}
             cut => return cut,
         }
@@ -77,7 +81,7 @@ pub async fn take(client: &Client, only: Option<Slot>, opened: &Opened) -> Resul
     }
 }
 
-async fn attempt(client: &Client, only: Option<Slot>, opened: &Opened) -> Result<Cut> {
+async fn attempt(client: &Client, wanted: Wanted, opened: &Opened) -> Result<Cut> {
     let deadline = Instant::now() + PATIENCE;
     let leased = loop {
         match client.lease_recording().await {
@@ -98,7 +102,7 @@ async fn attempt(client: &Client, only: Option<Slot>, opened: &Opened) -> Result
         }
     };
     tokio::select! {
-        cut = take_since(client, Epoch(leased.epoch), shape, only, opened) => cut,
+        cut = take_since(client, Epoch(leased.epoch), shape, wanted, opened) => cut,
         never = renew => never,
     }
 }
@@ -111,15 +115,16 @@ async fn take_since(
     client: &Client,
     since: Epoch,
     mut shape: Shape,
-    only: Option<Slot>,
+    Wanted { only, has_receipts }: Wanted,
     opened: &Opened,
 ) -> Result<Cut> {
     let (mut sources, mut hashes) = (Vec::new(), RowsHashes::default());
     let reports = client.statuses(STATUS_TIMEOUT).await.into_iter();
     let silent =
         BTreeSet::from_iter(reports.filter(|it| it.status.is_err()).map(|it| it.node.name));
-    let all = (0..Slot::COUNT).map(Slot);
-    let mut lacking = Vec::from_iter(all.filter(|&slot| only.is_none_or(|it| it == slot)));
+    let (all, has_rows) =
+        ((0..Slot::COUNT).map(Slot), |slot: &Slot| only.is_none_or(|it| it == *slot));
+    let mut lacking = Vec::from_iter(all.filter(|slot| has_receipts || has_rows(slot)));
     // The proof needs a hash from each, even if it has no slots.
     let mut unopened = Vec::from_iter(shape.hosts().filter(|_| only.is_none())).into_iter();
     // A slot may meanwhile move to a partition that has had its turn, which then gives a second source.
@@ -167,7 +172,7 @@ async fn take_since(
     for source in &mut sources {
         let stored = source.bases.iter().flat_map(|base| base.slot_hashes.keys().copied());
         let filled = BTreeSet::from_iter(stored.chain(changes.slots()));
-        source.slots.retain(|slot| filled.contains(slot));
+        source.slots.retain(|slot| has_rows(slot) && filled.contains(slot));
     }
     Ok(Cut { epoch, rows_hash, changes, receipts, sources })
 }
@@ -187,42 +192,38 @@ async fn open_bases(
     since: Epoch,
     opened: &Opened,
 ) -> Result<Vec<Base>> {
-    let (deadline, mut replicas) = (Instant::now() + PATIENCE, order.clone());
-    // Each takes a checkpoint, so two replicas are asked at once.
-    let both = [&order[..1], &order[1..]].map(|some| open_base(client, some, since, opened));
-    let mut opening = FuturesUnordered::from_iter(both).filter_map(|it| ready(it.ok()));
-    let mut base = opening.next().await;
-    while base.is_none() {
-        match open_base(client, &replicas, since, opened).await {
-            Err(error) if is_transient(&error) && Instant::now() < deadline => sleep(PAUSE).await,
-            opened => base = Some(opened?),
-        }
-        replicas.rotate_left(1);
-    }
-    let mut bases = Vec::from_iter(base);
-    replicas.retain(|&replica| replica != bases[0].snapshot.replica());
-    let spare = async {
-        let mut spare = opening.next().await;
-        for _ in 0..SPARE_ATTEMPTS {
-            if spare.is_none() && !replicas.is_empty() {
-                spare = open_base(client, &replicas, since, opened).await.ok();
-                replicas.rotate_left(1);
+    let deadline = Instant::now() + PATIENCE;
+    let ask = async |(rank, &replica): (usize, &NodeId)| {
+        sleep(THIRD_DELAY * u32::from(rank > 1)).await;
+        loop {
+            match open_base(client, replica, since, opened).await {
+                Err(error) if is_transient(&error) && Instant::now() < deadline => {
+                    sleep(PAUSE).await
+                }
+                opened => return opened,
             }
         }
-        spare
     };
-    bases.extend(timeout(SPARE_WAIT, spare).await.ok().flatten());
+    let mut opening = FuturesUnordered::from_iter(order.iter().enumerate().map(ask));
+    let mut bases = loop {
+        match opening.next().await.expect("a partition has replicas") {
+            Err(_) if !opening.is_empty() => {}
+            first => break vec![first?],
+        }
+    };
+    let mut others = opening.filter_map(|it| std::future::ready(it.ok()));
+    bases.extend(timeout(SPARE_WAIT, others.next()).await.ok().flatten());
     bases.sort_by_key(|base| order.iter().position(|&it| it == base.snapshot.replica()));
     Ok(bases)
 }
 
 async fn open_base(
     client: &Client,
-    replicas: &[NodeId],
+    replica: NodeId,
     since: Epoch,
     opened: &Opened,
 ) -> Result<Base> {
-    let snapshot = Arc::new(client.snapshot_of_any(replicas).await?);
+    let snapshot = Arc::new(client.snapshot_of_any(&[replica]).await?);
     if snapshot.epoch() < since {
         snapshot.close().await;
         return Err(BackupError::Unavailable(format!("{} is behind", snapshot.replica())).into());

@@ -21,6 +21,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use cut::Wanted;
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use lockstep_client::{Client, Snapshot};
 use lockstep_model::{Epoch, Slot, StateHash, explicit_tag, import_keys, timer};
@@ -35,7 +36,7 @@ const PARTITIONS_AT_ONCE: usize = 8;
 const RENEWAL_PERIOD: Duration = Duration::from_secs(10);
 
 pub struct Export {
-    /// Only rows that begin with this are written. A receipt does not hold its id, so no prefix can select it.
+    /// Only rows that begin with this are written. Any id may have written those, so all receipts go with them.
     pub prefix: Vec<u8>,
     /// Whether to leave out the timers and the receipts.
     pub is_rows_only: bool,
@@ -100,7 +101,9 @@ impl Export {
         spool: &Arc<Spool>,
     ) -> Result<Exported> {
         let only = explicit_tag(&self.prefix).map(Slot::of_tag);
-        let cut = Arc::new(cut::take(client, only, opened).await?);
+        let cut = Arc::new(
+            cut::take(client, Wanted { only, has_receipts: self.has_receipts() }, opened).await?,
+        );
         let slots = cut.sources.iter().map(|source| source.slots.len() as u64).sum::<u64>();
         self.progress.slots.store(slots.max(1), Relaxed);
         let streams = (0..cut.sources.len()).map(async |source| {
@@ -121,7 +124,7 @@ impl Export {
     }
 
     pub fn has_receipts(&self) -> bool {
-        self.prefix.is_empty() && !self.is_rows_only
+        !self.is_rows_only
     }
 
     /// Says whether the row is wanted. The feed never updates the timers' rows, so those pass for rows only if the prefix names them.

@@ -48,7 +48,10 @@ impl Failover<'_> {
     pub async fn turn(&mut self, error: anyhow::Error) -> Result<()> {
         self.failures += 1;
         if self.failures == MAX_FAILURES || !is_transient(&error) {
-            return Err(error.context(format!("cannot read partition {}", self.source.partition.0)));
+            let Source { partition, bases, .. } = self.source;
+            let spare =
+                if bases.len() == 1 { ", of which only one replica gave a snapshot" } else { "" };
+            return Err(error.context(format!("cannot read partition {partition}{spare}")));
         }
         self.base = (self.base + 1) % self.source.bases.len();
         sleep(PAUSE).await;

@@ -30,6 +30,7 @@ use super::{
     Checked,
     batches::{self, Batch, HELD_UNTIL_MS, Phase, Step},
     progress::Plan,
+    waiting,
     window::Window,
 };
 
@@ -69,7 +70,13 @@ struct Stream {
 
 impl Run {
     /// Finds the file's run, or begins its first. With `restart`, it begins another.
-    pub async fn open(client: Client, file: Arc<Checked>, mut restart: bool) -> Result<Run> {
+    /// Unless it `keeps_calls`, it begins none while [calls wait](waiting).
+    pub async fn open(
+        client: Client,
+        file: Arc<Checked>,
+        mut restart: bool,
+        keeps_calls: bool,
+    ) -> Result<Run> {
         let key = Plan::key(file.digest);
         let (plan, is_resumed) = loop {
             let [stored] = read(&client, [&key]).await?;
@@ -92,6 +99,9 @@ impl Run {
                     (0, Update::new().absent(&key))
                 }
             };
+            if !keeps_calls {
+                waiting::check(&client, &file).await?;
+            }
             let plan = Plan::new(file.digest, run, client.topology().partitions);
             if commits(&client, update.put(&key, plan.value())).await? {
                 break (plan, false);
@@ -314,11 +324,11 @@ fn has_committed(answer: Answer) -> Result<bool> {
     Ok(!is_abort(&answer, AbortCode::CheckFailed) && answer.committed().map(|_| true)?)
 }
 
-fn is_abort(answer: &Answer, code: AbortCode) -> bool {
+pub(super) fn is_abort(answer: &Answer, code: AbortCode) -> bool {
     matches!(answer, Answer::Aborted(_, why) if why.code == <&str>::from(code))
 }
 
-async fn decide(client: &Client, request: Request) -> Answer {
+pub(super) async fn decide(client: &Client, request: Request) -> Answer {
     repeat(|| client.execute(request.clone())).await
 }
 

@@ -3,12 +3,14 @@
 //! The file is read twice. The first pass checks every line and takes a digest of the rows. The second cuts them into
 //! [`batches`], and [`load`]s them. If it has timers, one more pass before that cancels those, and one after it sets them going.
 //! If it has receipts, those come before all else, so that no repeat pays into rows that already have its payment.
+//! Nothing is loaded while calls are [`waiting`] that would pay on top of the file's rows.
 
 mod batches;
 mod lines;
 mod load;
 mod progress;
 mod table;
+mod waiting;
 mod window;
 
 use std::{
@@ -26,6 +28,7 @@ pub use load::Run;
 use lockstep_client::api;
 use lockstep_model::{Digest, is_storable, limits, timer, txn::Access};
 pub use table::Remarks;
+pub use waiting::{CallsWait, read_queue};
 
 use crate::line::Line;
 
@@ -207,6 +210,8 @@ mod tests {
             ("key,val", "{ann}/motto,buy"),
             ("Wallets,", "ann,5"),
             ("player,2027", "{ann}/coins,5"),
+            ("player,2027", "ann,5"),
+            ("ann,-5", "bob,none"),
             ("0,1", "ann,5"),
         ] {
             let saved = format!("\n{first}\n{rest}\n");
@@ -214,9 +219,7 @@ mod tests {
             assert!(error.starts_with("line 2: ") && error.ends_with("--no-header"), "{error}");
             assert_eq!(rows(saved.as_bytes(), Format::CsvWithoutHeader).unwrap().len(), 2);
         }
-        for saved in ["{ann}/motto,buy\nbob,sell", "ann,-5\nbob,none"] {
-            assert_eq!(csv(saved.as_bytes()).unwrap().len(), 2);
-        }
+        assert_eq!(csv(b"{ann}/motto,buy\nbob,sell").unwrap().len(), 2);
         assert!(rows(b"key,value\na,1", Format::CsvWithoutHeader).is_err());
     }
 

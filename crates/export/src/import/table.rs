@@ -132,22 +132,14 @@ pub fn read(lines: Lines, has_no_header: bool, take: Take) -> Result<Remarks> {
     }
     if let Some((place, first)) = first.filter(|_| !has_no_header) {
         let (key, value) = (&first[0], &first[1]);
+        // No column's name has a `{tag}`. A number proves nothing, since a column may be named after a year.
         ensure!(
-            is_surely_row(key, value, columns.has_tags),
+            explicit_tag(key.as_bytes()).is_some(),
             "{place}: `{key:.40}` and `{value:.40}` could be a header or a row: if they are a header, rename \
              the columns to `key` and `value`, and otherwise add --no-header"
         );
     }
     Ok(columns.remarks)
-}
-
-/// Of the first line of a file that lacks the header `key,value`. No column's name has a `{tag}`, and hardly any is a
-/// number. Where other keys have tags, a number is not enough, and pandas calls its columns 0 and 1.
-fn is_surely_row(key: &str, value: &str, has_tags: bool) -> bool {
-    let is_number = value.trim().parse::<i128>().is_ok();
-    explicit_tag(key.as_bytes()).is_some()
-        || key.is_empty()
-        || is_number && !has_tags && (key, value) != ("0", "1")
 }
 
 /// Whether each cell stands in the text either bare, or wholly in quotes. The parser takes anything.
@@ -166,8 +158,6 @@ fn is_spelt(record: &StringRecord, text: &str) -> bool {
 struct Columns {
     has_no_header: bool,
     header: Option<Header>,
-    /// Whether any key so far has a `{tag}`.
-    has_tags: bool,
     remarks: Remarks,
 }
 
@@ -237,7 +227,6 @@ impl Columns {
             "like the header, it has spaces around a cell: remove them, since they would be loaded"
         );
         self.remarks.lacks_header = header.is_none();
-        self.has_tags |= explicit_tag(record[columns[0]].as_bytes()).is_some();
         take(record[columns[0]].as_bytes(), record[columns[1]].as_bytes())
     }
 }

@@ -16,7 +16,7 @@ use lockstep_model::LogTime;
 const PRESENT_FOR: Duration = Duration::from_secs(5);
 /// No sequencer that is in touch with the epoch log is this far behind it.
 const MAX_LAG: Duration = Duration::from_secs(3600);
-/// Log time starts at 0, and takes 31 years to get here. Unix time in milliseconds has passed it.
+/// Log time takes at least 19 years to get here. Unix time in milliseconds has passed it.
 const MAX_LOG_TIME_MS: u64 = 1_000_000_000_000;
 
 #[derive(Default)]

@@ -119,6 +119,7 @@ fn standing(frontend: &Frontend, offered: Option<&Charter>) -> Result<api::Stand
         cluster,
         node,
         ticket,
+        takes_start_time: true,
         charter,
         founding,
         pin,
@@ -167,9 +168,7 @@ async fn announce(frontend: &Frontend, told: api::Announcement) -> Result<api::S
 
 async fn found(frontend: &Frontend, charter: api::Charter) -> Result<api::Standing, Status> {
     // A later genesis needs filled stores, and comes to a folder together with its store.
-    let genesis = codec::decode(&charter.genesis)
-        .ok()
-        .filter(|it: &Genesis| *it == Genesis::empty(it.secret));
+    let genesis = codec::decode(&charter.genesis).ok().filter(Genesis::is_empty);
     let invalid = || Status::invalid_argument("the charter is not that of a new, empty cluster");
     let charter = Charter { genesis: genesis.ok_or_else(invalid)?, founders: charter.founders };
     if charter.founders.len() != frontend.cluster.nodes.len() {
