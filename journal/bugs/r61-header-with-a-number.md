@@ -6,6 +6,8 @@
 
 **Fix.** That guess is deleted. Without the header `key,value`, a first line is a row only if its key has a `{tag}`, or with `--no-header`.
 
+Of 43 copies of a sample, saved as spreadsheets and editors do, one loaded another count of rows in silence, besides those without rows: a last line of totals, which is a row like any other.
+
 **Cost.** A file without a header and without tags needs the flag.
 
 **Test.** `a_first_line_that_could_be_a_header_is_a_row_only_on_the_users_word`.
