@@ -75,7 +75,8 @@ impl Node {
     /// A node of this version leaves a few files in an empty folder, which the old program would refuse.
     fn remove_traces_of_waiting(&self) -> io::Result<()> {
         let names = NODE_FILES.into_iter().chain([IDENTITY]).filter(|_| self.format.is_none());
-        for path in names.map(|name| self.folder.join(name)).filter(|it| it.is_file()) {
+        let with_spares = names.flat_map(|name| [format!("{name}.new"), name.into()]);
+        for path in with_spares.map(|name| self.folder.join(name)).filter(|it| it.is_file()) {
             fs::remove_file(path)?;
             files::sync_dir(&self.folder)?;
         }

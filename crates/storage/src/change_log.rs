@@ -24,6 +24,7 @@ use lockstep_model::{
 };
 
 use crate::{
+    descriptors::patiently,
     files::{self, disk_fault},
     retired_logs,
     state::space::MIN_FLOOR_BYTES,
@@ -124,7 +125,7 @@ impl ChangeFiles {
         fs::rename(path, &open)?;
         let bytes = sound.bytes;
         state.segments.insert(from, sound);
-        File::options().write(true).open(open)?.set_len(bytes)
+        patiently(|| File::options().write(true).open(&open))?.set_len(bytes)
     }
 
     fn remove(&self, state: &mut State, from: Position) -> io::Result<()> {
@@ -152,7 +153,9 @@ impl ChangeFiles {
             files::create_dir(&self.dir)?;
         }
         let path = self.path(from, &Segment::default());
-        let file = File::options().write(true).create(offset == 0).truncate(offset == 0).open(path);
+        let file = patiently(|| {
+            File::options().write(true).create(offset == 0).truncate(offset == 0).open(&path)
+        });
         let file = match file {
             Err(error) if error.kind() == io::ErrorKind::NotFound && offset > 0 => {
                 self.remove(&mut state, from)?;
@@ -172,7 +175,7 @@ impl ChangeFiles {
         let is_due = |(&from, it): (_, &Segment)| (!it.is_synced).then_some((from, it.bytes));
         let unsynced = Vec::from_iter(self.state().segments.iter().filter_map(is_due));
         for &(from, bytes) in &unsynced {
-            match File::open(self.path(from, &Segment::default())) {
+            match patiently(|| File::open(self.path(from, &Segment::default()))) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 file => file?.sync_data()?,
             }
@@ -214,7 +217,7 @@ impl ChangeFiles {
                 let (block_from, start) = at.checked_sub(1).map_or((first, 0), |it| index[it]);
                 let fitting = index.partition_point(|it| it.1 <= start + max_bytes as u64);
                 let (to, end) = index[fitting.max(at + 1) - 1];
-                let file = File::open(&path);
+                let file = patiently(|| File::open(&path));
                 drop(state);
                 let mut bytes = vec![0; (end - start) as usize];
                 if_present(file.and_then(|file| file.read_exact_at(&mut bytes, start)))?;

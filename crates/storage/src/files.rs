@@ -17,6 +17,7 @@ use std::{
 
 use lockstep_model::store::Fault;
 
+use crate::descriptors::patiently;
 pub use crate::locked_dir::shown;
 
 /// The mode that leaves a file's permissions to the umask.
@@ -35,7 +36,8 @@ pub fn replace(path: &Path, draft_extension: &str, mode: u32, contents: &[u8]) -
     let draft = std::path::absolute(path)?.with_extension(draft_extension);
     // An old draft would keep its own mode.
     _ = fs::remove_file(&draft);
-    let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+    let mut file =
+        patiently(|| fs::File::options().write(true).create_new(true).mode(mode).open(&draft))?;
     let (pieces, rest) = contents.as_chunks::<PIECE_BYTES>();
     for (offset, piece) in (0..).step_by(PIECE_BYTES).zip(pieces) {
         write_piece(&file, offset, piece)?;
@@ -80,11 +82,11 @@ pub fn target_of(path: &Path) -> PathBuf {
 }
 
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    fs::File::open(dir)?.sync_all()
+    patiently(|| fs::File::open(dir))?.sync_all()
 }
 
 pub fn list(dir: &Path) -> io::Result<Vec<PathBuf>> {
-    fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect()
+    patiently(|| fs::read_dir(dir))?.map(|entry| Ok(entry?.path())).collect()
 }
 
 /// Creates `dir` and whichever of its ancestors are missing.
@@ -105,7 +107,7 @@ pub fn withdraw(path: &Path, rights: u32) -> io::Result<()> {
 }
 
 pub(crate) fn remove_dir_if_present(dir: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(dir) {
+    match patiently(|| fs::remove_dir_all(dir)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
     }
@@ -131,11 +133,11 @@ pub fn read(path: &Path) -> io::Result<Vec<u8>> {
         Err(error) if is_damage(&error) => Ok(None),
         result => result.map(Some),
     };
-    if let Some(bytes) = unless_damaged(fs::read(path))? {
+    if let Some(bytes) = unless_damaged(patiently(|| fs::read(path)))? {
         return Ok(bytes);
     }
     tracing::error!("{} has a sector that cannot be read: check the disk", shown(path).display());
-    let by_sector = fs::File::open(path).and_then(|file| {
+    let by_sector = patiently(|| fs::File::open(path)).and_then(|file| {
         let mut bytes = vec![0; file.metadata()?.len() as usize];
         for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
             match file.read_exact_at(sector, offset) {
@@ -151,6 +153,21 @@ pub fn read(path: &Path) -> io::Result<Vec<u8>> {
 /// The fault for a file that is not as it was written.
 pub(crate) fn damage(path: &Path, why: impl std::fmt::Display) -> Fault {
     Fault::Corrupt(format!("{}: {why}", shown(path).display()))
+}
+
+/// Reads or writes a file that bypasses the kernel's cache. If its disk needs a larger alignment for that, the file uses
+/// the cache from now on.
+pub(crate) fn cached_if_need_be<T>(
+    file: &fs::File,
+    mut transfer: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    match transfer() {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+            rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::empty())?;
+            transfer()
+        }
+        result => result,
+    }
 }
 
 /// Reads what the kernel has cached of a part of a file, without waiting for the disk.

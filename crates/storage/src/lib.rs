@@ -5,6 +5,7 @@
 //! that was once true, never wrong data and never a panic.
 
 mod change_log;
+pub mod descriptors;
 pub mod files;
 mod folder;
 mod format_stamp;

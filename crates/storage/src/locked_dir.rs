@@ -25,6 +25,8 @@ use rustix::{
     io::{DupFlags, dup3},
 };
 
+use crate::descriptors::patiently;
+
 /// The operator's path for each descriptor's.
 static NAMES: Mutex<BTreeMap<PathBuf, PathBuf>> = Mutex::new(BTreeMap::new());
 
@@ -63,7 +65,8 @@ impl LockedDir {
 impl Drop for LockedDir {
     fn drop(&mut self) {
         // The lock stays unless the path can be cut off first.
-        let (Ok(nothing), Ok(locked)) = (File::open("/dev/null"), self.descriptor.try_clone())
+        let (Ok(nothing), Ok(locked)) =
+            (patiently(|| File::open("/dev/null")), patiently(|| self.descriptor.try_clone()))
         else {
             return;
         };
@@ -76,7 +79,7 @@ impl Drop for LockedDir {
 
 /// The kernel releases the lock however the process ends.
 pub(crate) fn lock(dir: &Path) -> io::Result<File> {
-    let file = File::open(dir)?;
+    let file = patiently(|| File::open(dir))?;
     file.try_lock()?;
     Ok(file)
 }

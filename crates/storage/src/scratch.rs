@@ -11,12 +11,15 @@ use std::{
 use bytes::Bytes;
 use lockstep_model::store::{Fault, Scratch};
 
+use crate::descriptors::patiently;
+
 pub struct ScratchFile(File);
 
 impl ScratchFile {
     /// The file has the name `path` only for a moment. It is never synced.
     pub fn write(path: &Path, parts: &[Bytes]) -> io::Result<ScratchFile> {
-        let mut file = File::options().read(true).write(true).create_new(true).open(path)?;
+        let mut file =
+            patiently(|| File::options().read(true).write(true).create_new(true).open(path))?;
         fs::remove_file(path)?;
         parts.iter().try_for_each(|part| file.write_all(part))?;
         Ok(ScratchFile(file))

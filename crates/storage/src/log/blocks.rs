@@ -7,6 +7,8 @@ use std::{fs::File, io, os::unix::fs::FileExt};
 
 use rustix::fs::{OFlags, fcntl_setfl};
 
+use crate::files;
+
 pub const BLOCK_BYTES: usize = 4096;
 /// A longer write is copied and written in pieces.
 const MAX_PIECE_BYTES: usize = 4 << 20;
@@ -29,14 +31,7 @@ impl BlockWriter {
         let offsets = (offset..).step_by(MAX_PIECE_BYTES);
         for (piece, offset) in bytes.chunks(MAX_PIECE_BYTES).zip(offsets) {
             let blocks = self.align(piece);
-            match file.write_all_at(blocks, offset) {
-                // The device needs larger blocks for direct writes.
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                    fcntl_setfl(file, OFlags::empty())?;
-                    file.write_all_at(blocks, offset)?;
-                }
-                result => result?,
-            }
+            files::cached_if_need_be(file, || file.write_all_at(blocks, offset))?;
         }
         file.sync_data()
     }

@@ -26,7 +26,10 @@ use std::{fs::File, io, ops::Range, path::Path};
 use lockstep_model::store::Fault;
 
 use super::blocks::{self, BLOCK_BYTES, BlockWriter};
-use crate::files::{self, disk_fault};
+use crate::{
+    descriptors::patiently,
+    files::{self, disk_fault},
+};
 
 /// A slot holds a CRC-32 of the rest, the segment's number, the offset, and the tail.
 pub const SLOT_BYTES: usize = 2 * BLOCK_BYTES;
@@ -121,7 +124,8 @@ impl EndFile {
             sound.max_by_key(|(_, end)| (end.segment, end.offset)).ok_or_else(corrupt)?;
         let is_bad = |distance: &usize| ends[(newest_slot + distance) % SLOTS].is_none();
         let bad_slots = (1..SLOTS).filter(is_bad).collect();
-        let file = File::options().write(true).open(&path).map_err(disk_fault(&path))?;
+        let file =
+            patiently(|| File::options().write(true).open(&path)).map_err(disk_fault(&path))?;
         blocks::bypass_cache(&file);
         Ok(EndFile { file, newest_slot, end: end.clone(), bad_slots })
     }

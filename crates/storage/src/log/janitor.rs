@@ -15,7 +15,7 @@ use std::{
 
 use rustix::fs::{Advice, fadvise};
 
-use crate::{files, pace};
+use crate::{descriptors::patiently, files, pace};
 
 /// Chores waiting. Beyond it the writer keeps its dead segments, and offers them again later.
 const CHORES: usize = 16;
@@ -83,10 +83,10 @@ fn perform(dir: &Path, segment_bytes: u64, chore: Chore) -> io::Result<Option<Fi
     let prepared = match chore {
         Chore::Prepare { number, recycle: Some(dead) } => {
             fs::rename(segment_path(dir, dead), segment_path(dir, number))?;
-            Some(File::options().write(true).open(segment_path(dir, number))?)
+            Some(patiently(|| File::options().write(true).open(segment_path(dir, number)))?)
         }
         Chore::Prepare { number, recycle: None } => {
-            let mut file = File::create(segment_path(dir, number))?;
+            let mut file = patiently(|| File::create(segment_path(dir, number)))?;
             // Synced in pieces, so that the writer's syncs never queue behind much.
             let zeros = vec![0; segment_bytes.min(1 << 20) as usize];
             for _ in 0..segment_bytes / zeros.len() as u64 {

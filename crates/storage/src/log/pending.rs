@@ -19,6 +19,7 @@ use super::{
     end::{End, MAX_NOTES_UNDER_WAY},
     record::Record,
 };
+use crate::descriptors::patiently;
 
 /// One write to a file, with its sync.
 pub struct Step {
@@ -60,7 +61,7 @@ impl DetachedStep {
     /// descriptor another thread's sync could take this one's error.
     pub fn run(self) -> Finished {
         let DetachedStep(step, path) = self;
-        match File::options().write(true).open(path) {
+        match patiently(|| File::options().write(true).open(&path)) {
             Ok(file) => {
                 blocks::bypass_cache(&file);
                 step.run(&file, &mut BlockWriter::default())

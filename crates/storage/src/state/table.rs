@@ -30,7 +30,10 @@ use super::{
     filter::{self, LINE_BYTES},
     parity, uncached,
 };
-use crate::files::{self, damage, disk_fault};
+use crate::{
+    descriptors::patiently,
+    files::{self, damage, disk_fault},
+};
 
 pub const EXTENSION: &str = "sst";
 pub const LINES_PER_PAGE: u32 = 64;
@@ -181,7 +184,7 @@ impl Table {
     pub fn open(directory: &Arc<Directory>, id: TableId) -> Result<Table, Fault> {
         let path = directory.path_of(id.number);
         let (fault, mut bytes) = (read_fault(&path), vec![0; id.outline.bytes as usize]);
-        let file = File::open(&path).map_err(&fault)?;
+        let file = patiently(|| File::open(&path)).map_err(&fault)?;
         file.read_exact_at(&mut bytes, id.outline.offset).map_err(fault)?;
         let outline = Outline::parse(&bytes, id)
             .ok_or_else(|| damage(&path, "its last block fails its checksum"))?;

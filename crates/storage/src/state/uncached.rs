@@ -8,9 +8,11 @@ use std::{
     path::Path,
 };
 
+use crate::{descriptors::patiently, files};
+
 /// The least that is read at once.
 pub const READ_BYTES: usize = 256 << 10;
-/// Of the offset, the length and the memory of a read that passes the cache.
+/// Of the offset, the length and the memory of a read that passes the cache. A disk with larger sectors is read through it.
 pub const ALIGNMENT: usize = 4096;
 
 pub struct Uncached {
@@ -29,7 +31,7 @@ pub fn open(path: &Path) -> io::Result<File> {
 
 impl Uncached {
     pub fn open(path: &Path) -> io::Result<Uncached> {
-        Ok(Uncached { file: open(path)?, buffer: Vec::new(), held: 0..0 })
+        Ok(Uncached { file: patiently(|| open(path))?, buffer: Vec::new(), held: 0..0 })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -53,7 +55,9 @@ impl Uncached {
             self.held = start..start;
             while self.held.end < end {
                 let rest = &mut aligned[(self.held.end - start) as usize..];
-                match self.file.read_at(rest, self.held.end)? {
+                match files::cached_if_need_be(&self.file, || {
+                    self.file.read_at(rest, self.held.end)
+                })? {
                     0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                     read => self.held.end += read as u64,
                 }

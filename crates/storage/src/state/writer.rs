@@ -20,7 +20,10 @@ use super::{
     filter, parity,
     table::{Directory, LINES_PER_PAGE, Outline, Table, TableId},
 };
-use crate::files::{self, PIECE_BYTES, disk_fault};
+use crate::{
+    descriptors::patiently,
+    files::{self, PIECE_BYTES, disk_fault},
+};
 
 /// With its witness, such a block is usually within 8 KiB.
 pub const BLOCK_BYTES: usize = 8000;
@@ -208,7 +211,7 @@ pub struct Draft {
 
 impl Draft {
     pub fn create(path: PathBuf) -> Result<Draft, Fault> {
-        let file = File::create_new(&path).map_err(disk_fault(&path))?;
+        let file = patiently(|| File::create_new(&path)).map_err(disk_fault(&path))?;
         Ok(Draft { file, path, bytes: 0, is_complete: false })
     }
 
@@ -231,7 +234,7 @@ impl Draft {
 
     /// Keeps the file, and leaves its sync to the caller.
     pub fn complete_unsynced(mut self) -> io::Result<File> {
-        self.file.try_clone().inspect(|_| self.is_complete = true)
+        patiently(|| self.file.try_clone()).inspect(|_| self.is_complete = true)
     }
 
     /// Gives the file, opened for reading.
@@ -239,7 +242,7 @@ impl Draft {
         self.file.write_all(rest)?;
         self.file.sync_data()?;
         self.is_complete = true;
-        File::open(&self.path)
+        patiently(|| File::open(&self.path))
     }
 }
 
