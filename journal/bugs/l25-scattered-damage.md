@@ -79,3 +79,20 @@ Distrusting a copy beside newer tables was dropped on paper, since every crash d
 **No code can close the rest.** Let a row's newest value be destroyed on all three disks, beyond their parity, and let the log that wrote it be trimmed. Two clusters that differed only in that value then have the same bytes everywhere, so no program can answer rightly in both.
 More parity moves the limit, and a log that is never trimmed needs a disk without end. All three members have then failed, where the promises assume a majority. The partition refuses, and gives no wrong answer. [The guarantees](../../docs/guarantees.md#what-is-assumed-throughout) state the assumption.
 Serving the partition's other rows was not pursued: the lost keys' names are gone too, so a read could not tell a lost row from one that never was.
+
+## A second look
+
+**The limit, for any design.** Let a store have bounded disks, and take overwrites without end. Write a random value. Whatever can give it back is then a set of bytes on some machines, since the value cannot be computed from anything else.
+Damage that destroys that set leaves two histories, which differ only in the value, with the same bytes everywhere. So every design has a least damage that loses a row, and can only choose how many machines it must reach.
+For a row at rest that is three here, and the backup's target as a fourth. To outlast any damage to three machines takes a fourth, which is what a backup is.
+
+**The test is not at that limit.** In `every_newest_row_damaged:large` the replicas stop one by one, so the last write has reached only one checkpoint, and is still in the log. It is a blind write of all the lost rows. The information therefore survives, and the argument above does not excuse this case.
+
+| Design | Why it was not built |
+|---|---|
+| Replay from a damaged checkpoint with the holes unknown, where a blind write fills a hole and a read of one stops the replay | It would pass the test. A trade reads what it writes, so it saves hardly any real row, and every read of the executor needs a third answer |
+| Parity for the whole of each table, until both siblings have a later checkpoint | It doubles every checkpoint's writing. The same three faults a minute later still win |
+| Keep the log until all three replicas have two later checkpoints, and the tables of the earlier one | A dead replica then stops the trimming, which is a likelier fault than this one |
+| Fetch the lost slots from the backup by itself | It is the only one that adds a machine. It turns a restore into a repair, which is a feature, and helps no cluster without a backup |
+
+None was tried in code. L25 stays open.

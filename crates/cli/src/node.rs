@@ -104,7 +104,15 @@ pub struct Home {
 
 impl Home {
     pub fn cluster_path(&self) -> PathBuf {
-        self.cluster.clone().unwrap_or(self.dir.join(ClusterFile::NAME))
+        self.given_cluster_path().unwrap_or(self.dir.join(ClusterFile::NAME))
+    }
+
+    fn given_cluster_path(&self) -> Option<PathBuf> {
+        self.cluster.clone().map(crate::previous::original_cluster_path)
+    }
+
+    fn certs(&self) -> Option<Certs> {
+        self.certs.clone().map(Certs).or_else(|| Certs::beside(&self.cluster_path()).if_present())
     }
 
     /// The cluster file, with this node's own budget if the flag gives one.
@@ -116,8 +124,7 @@ impl Home {
     }
 
     pub fn options(&self, name: NodeId) -> NodeOptions {
-        let beside = || Certs::beside(&self.cluster_path()).if_present();
-        let protection = match self.certs.clone().map(Certs).or_else(beside) {
+        let protection = match self.certs() {
             Some(certs) => Protection::Secure(certs),
             None if self.insecure => Protection::Insecure,
             None => Protection::Loopback,
@@ -143,7 +150,7 @@ impl Home {
         crate::restore::refuse_unfinished(&self.dir)?;
         let options = self.options(name);
         if lockstep_migrate::needs_previous_program(&options.folder)? {
-            crate::previous::run_instead()?;
+            crate::previous::run_node_instead(&options.folder, &self.cluster_path(), self.certs())?;
         }
         lockstep_migrate::take_over(|| self.cluster_file(), &options)
     }
@@ -182,10 +189,23 @@ impl Home {
             NodeId::Replica(..) => memory::use_huge_pages(),
         }
         let (cluster_path, prepare_thread) = (&self.cluster_path(), memory::prepare_core_thread);
-        match &(Process { cluster, cluster_path, nodes, follows_file, prepare_thread }.run()?)[..] {
-            [] if unfit.is_empty() => Ok(Exit::Done),
-            [] => Err(NodeError::Failed(unfit.iter().map(|it| it.0).collect()).into()),
-            again => Err(self.restart(again, follows_file)).context("cannot restart"),
+        let read_earlier_summary = lockstep_migrate::read_previous_summary;
+        let process = Process {
+            cluster,
+            cluster_path,
+            nodes,
+            follows_file,
+            prepare_thread,
+            read_earlier_summary,
+        };
+        let unfit = Vec::from_iter(unfit.into_iter().map(|(name, _)| name));
+        match process.run()? {
+            again if !again.is_empty() => {
+                let all = again.into_iter().chain(unfit.into_iter().map(|it| self.options(it)));
+                Err(self.restart(&Vec::from_iter(all), follows_file)).context("cannot restart")
+            }
+            _ if unfit.is_empty() => Ok(Exit::Done),
+            _ => Err(NodeError::Failed(unfit).into()),
         }
     }
 
@@ -201,10 +221,10 @@ impl Home {
         command.arg0(env::args_os().next().unwrap_or_default());
         command.args(["node", "--dir"]).arg(&self.dir);
         command.args(nodes.iter().flat_map(|it| ["--name".into(), it.name.to_string()]));
-        let Home { dir: _, cluster, certs, insecure, listen, memory_mb, stop_delay, log_format } =
+        let Home { dir: _, cluster: _, certs, insecure, listen, memory_mb, stop_delay, log_format } =
             self;
         for (flag, value) in [
-            ("--cluster", cluster.clone().map(OsString::from)),
+            ("--cluster", self.given_cluster_path().map(OsString::from)),
             ("--certs", certs.clone().map(OsString::from)),
             ("--listen", listen.map(|it| it.to_string().into())),
             ("--memory-mb", memory_mb.map(|it| it.to_string().into())),

@@ -34,6 +34,8 @@ use crate::{
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longer than a cluster that can resume by itself takes to show it.
 const SETTLE_INTERVAL: Duration = Duration::from_secs(1);
+/// While the nodes restart in a new era, their evidence is incomplete.
+const MAX_RESTART: Duration = Duration::from_secs(20);
 const MAX_JUDGEMENTS: usize = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_NAMES: usize = 12;
@@ -66,18 +68,50 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
-    let client = args.connection.open().await?;
-    crate::previous::defer_for(&client).await?;
-    let conclude = |recovered: bool, words: &str| {
-        say(if args.connection.json {
-            json!({"recovered": recovered}).to_string()
-        } else {
-            words.into()
-        });
-        Ok(Exit::Done)
+    let mut client = args.connection.open().await?;
+    let mut restarted_at = None;
+    if client.is_before_format(FORMAT_VERSION).await {
+        match crate::previous::run_until_upgraded(&client).await? {
+            Some(status) => std::process::exit(status.code().unwrap_or(1)),
+            None => restarted_at = Some(Instant::now()),
+        }
+    }
+    let recovered = loop {
+        match attempt(&client, &args, restarted_at.is_some()).await {
+            Ok(Outcome::NewEra) => restarted_at = Some(Instant::now()),
+            Ok(outcome) => break outcome == Outcome::Serving,
+            Err(_) if restarted_at.is_some_and(|at| at.elapsed() < MAX_RESTART) => {}
+            Err(error) => return Err(error),
+        }
+        sleep(SETTLE_INTERVAL).await;
+        client = args.connection.open().await.unwrap_or(client);
     };
-    let (evidence, judgement) = steady_judgement(&client).await?;
+    match recovered {
+        _ if args.connection.json => say(json!({"recovered": recovered})),
+        true => say("The cluster serves again. Now `lockstep replace` each node that is gone."),
+        false => {
+            say("Nothing is waiting for `recover`, and nothing was changed: the epoch log has its \
+             quorum. If a node is not serving, `lockstep status` says why.")
+        }
+    }
+    Ok(Exit::Done)
+}
+
+#[derive(PartialEq)]
+enum Outcome {
+    NothingWaits,
+    Serving,
+    /// The cluster has resumed only to close its [era](lockstep_model::era). The vouchers have ended with that, so the
+    /// next era's logs are judged afresh.
+    NewEra,
+}
+
+async fn attempt(client: &Client, args: &Args, has_resumed: bool) -> anyhow::Result<Outcome> {
+    let (evidence, judgement) = steady_judgement(client).await?;
     let plan = match judgement {
+        Judgement::NothingWaits if has_resumed => {
+            return await_service(client, args).await;
+        }
         Judgement::NothingWaits => {
             if let Some(lost) = lost_entries(client.topology(), &evidence).first() {
                 bail!(
@@ -89,11 +123,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
                     lost.reason
                 );
             }
-            return conclude(
-                false,
-                "Nothing is waiting for `recover`, and nothing was changed: the epoch log has its \
-                 quorum. If a node is not serving, `lockstep status` says why.",
-            );
+            return Ok(Outcome::NothingWaits);
         }
         Judgement::OldDisk(proofs) => bail!(
             "refusing to recover, because a disk is provably an old copy, or the end of its log is \
@@ -111,8 +141,8 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         ),
         Judgement::Recoverable(plan) => plan,
     };
-    require_registrars(&client, &plan).await?;
-    let explanation = explain(&client, &evidence, &plan);
+    require_registrars(client, &plan).await?;
+    let explanation = explain(client, &evidence, &plan);
     if args.connection.json {
         note(explanation)
     } else {
@@ -130,8 +160,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         let taken = client.vouch(&node.to_string(), voucher, NODE_TIMEOUT).await;
         taken.map_err(|why| anyhow!("cannot vouch for {node}: {why}. Run this command again"))?;
     }
-    await_service(&client, args.timeout).await?;
-    conclude(true, "The cluster serves again. Now `lockstep replace` each node that is gone.")
+    await_service(client, args).await
 }
 
 /// A bare majority would take the vouchers, and then wait for the registrars.
@@ -254,8 +283,8 @@ pub fn names(nodes: &[NodeId]) -> String {
 /// Waits for the sequencers of every lane that has a majority running, and for one replica of each
 /// partition. While a partition has no replica or no lane, the others may be waiting for it too, so
 /// replicas are then left out.
-async fn await_service(client: &Client, timeout: Duration) -> anyhow::Result<()> {
-    let deadline = Instant::now() + timeout;
+async fn await_service(client: &Client, args: &Args) -> anyhow::Result<Outcome> {
+    let (timeout, deadline) = (args.timeout, Instant::now() + args.timeout);
     loop {
         let reports = client.statuses(NODE_TIMEOUT).await;
         let running = |group| {
@@ -277,7 +306,11 @@ async fn await_service(client: &Client, timeout: Duration) -> anyhow::Result<()>
             partitions().all(|partition| replicas(partition).any(|status| status.serving));
         let has_leader = reports.iter().flat_map(|report| &report.status).any(|it| it.epoch_leader);
         if has_leader && lanes_serve && (partitions_serve || some_partition_is_down) {
-            return Ok(());
+            return Ok(Outcome::Serving);
+        }
+        // A client keeps the topology that it first saw.
+        if args.connection.open().await.is_ok_and(|it| it.topology().lanes != topology.lanes) {
+            return Ok(Outcome::NewEra);
         }
         ensure!(
             Instant::now() < deadline,

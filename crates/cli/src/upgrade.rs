@@ -1,13 +1,17 @@
 //! `lockstep upgrade finalise`: raises the cluster's format, once every node runs a build that speaks it.
 //!
-//! It has two steps. First each node promises the format, durably, and refuses older builds on its folder. Only when
-//! all have does the configuration change. If the format takes another program, that change begins the pause before a
-//! new [era](lockstep_model::era), and from there on the command only watches.
+//! A promise cannot be taken back, so the command first checks everything for which the cluster could refuse. Then each
+//! node promises the format, durably, and refuses older builds on its folder. Only when all have does the configuration
+//! change. That begins the pause before a new [era](lockstep_model::era), and from there on the command only watches.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use lockstep_client::{Client, NodeReport, api};
+use lockstep_model::{
+    Config, NodeId,
+    codec::{self, FORMAT_VERSION},
+};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -15,6 +19,7 @@ use crate::{
     connect::Connection,
     exit::{Exit, PartlyDone},
     output::{note, say},
+    resize::TURN_TIMEOUT,
 };
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,11 +62,8 @@ pub async fn run(Args { step: Step::Finalise(connection) }: Args) -> anyhow::Res
                 node.name
             );
         }
-        let is_moving = reports.iter().flat_map(|it| &it.status).any(|it| !it.moves.is_empty());
-        ensure!(
-            !is_moving,
-            "slots are moving. Nothing was changed: finish or cancel that resize first"
-        );
+        check_no_resize(&client).await.context("nothing was changed")?;
+        await_replicas(&client).await.context("nothing was changed")?;
         let unfinished = PartlyDone(
             "the upgrade is not finalised, though some nodes can no longer go back: run this again",
         );
@@ -84,6 +86,63 @@ pub async fn run(Args { step: Step::Finalise(connection) }: Args) -> anyhow::Res
         )),
     }
     Ok(Exit::Done)
+}
+
+/// The cluster would refuse the pause, or the resize would go on with the wrong program. The nodes' reports do not show
+/// every stage of one, so this reads the configuration itself.
+async fn check_no_resize(client: &Client) -> anyhow::Result<()> {
+    let read = async || {
+        let api::EncodedConfig { format, config, .. } = client.encoded_config().await?;
+        match format {
+            ..FORMAT_VERSION => Ok(lockstep_migrate::read_previous_config(&config)?),
+            FORMAT_VERSION => Ok(codec::decode::<Arc<Config>>(&config)?),
+            _ => bail!("the cluster runs a later release: use its program"),
+        }
+    };
+    let (first, began) = (read().await?, Instant::now());
+    loop {
+        let config = read().await?;
+        let obstacle = if !config.moves.active.is_empty() {
+            "slots are moving"
+        } else if !config.standby.is_empty() {
+            "partitions are joining or retiring"
+        } else if config.lane_change.is_some() && !config.is_upgrading() {
+            "the lanes are being changed"
+        } else if ![None, first.moves.operator].contains(&config.moves.operator) {
+            "`lockstep resize` is running"
+        } else if config.moves.operator.is_none() || began.elapsed() >= TURN_TIMEOUT {
+            return Ok(());
+        } else {
+            sleep(POLL_INTERVAL).await;
+            continue;
+        };
+        bail!("{obstacle}: finish or cancel that resize first");
+    }
+}
+
+/// The cluster would drop the pause unless most replicas of every partition can store a checkpoint.
+async fn await_replicas(client: &Client) -> anyhow::Result<()> {
+    let began = Instant::now();
+    let can_store = |status: &api::NodeStatus| {
+        status.serving && status.counters.get("disk_stalled").is_none_or(|&it| it == 0)
+    };
+    loop {
+        let mut unable = BTreeMap::<_, Vec<_>>::new();
+        for NodeReport { node, status } in client.statuses(NODE_TIMEOUT).await {
+            if let Ok(NodeId::Replica(partition, _)) = node.name.parse()
+                && !status.is_ok_and(|it| can_store(&it))
+            {
+                unable.entry(partition).or_default().push(node.name);
+            }
+        }
+        let Some(names) = unable.into_values().find(|it| it.len() > 1) else { return Ok(()) };
+        ensure!(
+            began.elapsed() < NODE_TIMEOUT,
+            "{} do not serve, or cannot store a checkpoint. See `lockstep status`",
+            names.join(" and ")
+        );
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Waits until the pause that began with this version of the configuration has ended in the new format.

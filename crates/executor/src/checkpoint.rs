@@ -37,6 +37,7 @@ use crate::{
     moves::Moving,
     repair::transfer::Mark,
     schedule::{ArgumentChanges, Scheduler, Sums, Task},
+    settled::{NO_EARLIER_FORMAT, ReadEarlier},
     state::{
         CheckpointNumber, RecordShares, RecordTotals, Records, SlotSums, WriteBuffer, checksum,
         layout,
@@ -117,7 +118,7 @@ impl Label {
         codec::decode(bytes).map_err(corrupt)
     }
 
-    pub(crate) fn read_summary(self, store: &dyn View) -> Result<Vec<u8>, Fault> {
+    fn read_summary(self, store: &dyn View) -> Result<Vec<u8>, Fault> {
         let mut encoded = Vec::from(self.first_fragment);
         store.scan(layout::FRAGMENTS, layout::ARGUMENTS, &mut |_, fragment| {
             encoded.extend_from_slice(fragment);
@@ -171,10 +172,12 @@ impl Summary {
         encoded.into()
     }
 
-    fn decode(mut encoded: &[u8]) -> Result<Summary, Fault> {
-        match codec::take(&mut encoded).map_err(corrupt)? {
-            codec::FORMAT_VERSION => codec::decode(encoded).map_err(corrupt),
-            _ => Err(corrupt("it is from before an upgrade")),
+    fn decode(encoded: &[u8], read_earlier: ReadEarlier) -> Result<Option<Summary>, Fault> {
+        let mut fields = encoded;
+        match codec::take(&mut fields).map_err(corrupt)? {
+            codec::FORMAT_VERSION => codec::decode(fields).map(Some).map_err(corrupt),
+            ..codec::FORMAT_VERSION => read_earlier(encoded).map_err(corrupt),
+            later => Err(corrupt(format_args!("it has format {later}, of a later release"))),
         }
     }
 
@@ -346,12 +349,26 @@ pub fn stored_watermark(store: &dyn View) -> Result<Option<Watermark>, Fault> {
     }
 }
 
-/// The stored checkpoint's summary. `None` if the store is a mixture, or a copy that does not add up.
+/// Whether the program of an earlier format has stored the checkpoint.
+pub fn has_earlier_format(store: &dyn View) -> Result<bool, Fault> {
+    let label = store.get(layout::SUMMARY)?.filter(|it| **it != *TRANSFER_IN_PROGRESS);
+    let Some(label) = label.map(|it| Label::decode(&it)).transpose()? else { return Ok(false) };
+    Ok(codec::decode::<u32>(&label.first_fragment).map_err(corrupt)? < codec::FORMAT_VERSION)
+}
+
+/// The stored checkpoint's summary. `None` if the store is a mixture, a copy that does not add up, or of an earlier format.
 pub fn stored_summary(store: &dyn View) -> Result<Option<Summary>, Fault> {
-    let summary = match store.get(layout::SUMMARY)? {
-        _ if Mark::read(store) == Ok(Some(Mark::Refuted)) => return Ok(None),
-        Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => return Ok(None),
-        Some(bytes) => Summary::decode(&Label::decode(&bytes)?.read_summary(store)?)?,
+    summary_of_any_format(store, NO_EARLIER_FORMAT)
+}
+
+pub fn summary_of_any_format(
+    store: &dyn View,
+    read_earlier: ReadEarlier,
+) -> Result<Option<Summary>, Fault> {
+    match store.get(layout::SUMMARY)? {
+        _ if Mark::read(store) == Ok(Some(Mark::Refuted)) => Ok(None),
+        Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => Ok(None),
+        Some(bytes) => Summary::decode(&Label::decode(&bytes)?.read_summary(store)?, read_earlier),
         None => {
             // Rows are only ever stored with a summary, so a store without one must be new.
             let mut empty = true;
@@ -359,10 +376,9 @@ pub fn stored_summary(store: &dyn View) -> Result<Option<Summary>, Fault> {
             if !empty {
                 return Err(Fault::Corrupt("there are rows but no checkpoint summary".into()));
             }
-            Summary::default()
+            Ok(Some(Summary::default()))
         }
-    };
-    Ok(Some(summary))
+    }
 }
 
 /// The same, with all else that a replica holds in memory.

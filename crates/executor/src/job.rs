@@ -29,6 +29,7 @@ use crate::{
     },
     running,
     schedule::{LoadTicket, StoredArguments, TaskId},
+    settled,
     state::{
         CheckpointNumber, LoadGroup, Loaded, layout,
         receipts::{self, ReceiptScan, ReceiptTotals},
@@ -223,12 +224,22 @@ impl Job {
         matches!(self.0, Work::Checkpoint { is_overdue: true, .. })
     }
 
+    /// For a store that no earlier program can have written.
     pub fn run(self, store: &Arc<dyn StateStore>) -> Result<Done, Fault> {
+        self.run_converting(store, settled::NO_EARLIER_FORMAT)
+    }
+
+    pub fn run_converting(
+        self,
+        store: &Arc<dyn StateStore>,
+        read_earlier: settled::ReadEarlier,
+    ) -> Result<Done, Fault> {
         let hash_key = &self.1;
         let scrub =
             |view: &dyn View| store.check().and_then(|()| repair::scrub_stored(view, hash_key));
         Ok(Done(match self.0 {
             Work::Restore(settings) => {
+                settled::convert(&**store, &settings.genesis, read_earlier)?;
                 let (mut restored, log) =
                     (checkpoint::restore(&**store, &settings)?, store.change_log());
                 if let Some(restored) = &restored {
@@ -295,7 +306,9 @@ impl Job {
             Work::StorePieces(storing) => Product::PiecesStored(storing.run(store)?),
             Work::CloseCopy(closing) => Product::CopyClosed(closing.run(store, hash_key)?),
             Work::Prove(proving) => Product::Proved(proving.run(store, hash_key)?),
-            Work::Survey => Product::Surveyed(Survey::of(&**store, hash_key).map(Arc::new)),
+            Work::Survey => {
+                Product::Surveyed(Survey::of(&**store, hash_key, read_earlier).map(Arc::new))
+            }
             Work::Mend(attempt) => Product::Attempted(attempt.run(&**store, hash_key)?),
             Work::Lend(lending) => Product::Lent(lending.to, lending.run(store)?),
             Work::Shelve(shelving) => Product::Shelved(shelving.run(&**store)),

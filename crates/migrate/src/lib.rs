@@ -57,7 +57,7 @@ use crate::{
 };
 pub use crate::{
     folders::is_old,
-    previous::{needs_previous_program, take_over},
+    previous::{needs_previous_program, read_previous_config, read_previous_summary, take_over},
     rocksdb::RocksDbReader,
 };
 

@@ -39,11 +39,12 @@ pub fn after_replacement(options: &NodeOptions) -> NodeOptions {
     NodeOptions { listen, ..NodeOptions::new(name, folder, protection) }
 }
 
-/// Waits while the folder, or its `data`, is behind a link to nothing.
-pub fn await_volume(options: &NodeOptions) {
-    let Err(unmounted) = Folder::check_links(&options.folder) else { return };
+/// Waits while the folder, or its `data`, is behind a link to nothing. Says whether it had to.
+pub fn await_volume(options: &NodeOptions) -> bool {
+    let Err(unmounted) = Folder::check_links(&options.folder) else { return false };
     tracing::warn!("{} waits: {unmounted}", options.name);
     while Folder::check_links(&options.folder).is_err() {
         thread::sleep(LOOK_INTERVAL);
     }
+    true
 }

@@ -71,7 +71,9 @@ pub fn hand_over(node: &Node, record: Record) -> Result<(), NodeError> {
     node.folder.stamp().promise(format).map_err(disk_fault(node.folder.path()))?;
     if let (NodeId::Replica(..), Some(era)) = (node.name, &record.era) {
         match settle_store(node, era) {
-            Err(fault @ Fault::Corrupt(_)) => tracing::error!("{fault}. It will fetch its state"),
+            Err(fault @ Fault::Corrupt(_)) => {
+                tracing::error!("{fault}. The next program will mend it")
+            }
             result => result?,
         }
     }

@@ -13,6 +13,7 @@ mod backup;
 mod branches;
 mod doubted;
 mod drain;
+mod era_logs;
 mod eras;
 mod folder_watch;
 mod forgotten_claim;

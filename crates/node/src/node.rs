@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use lockstep_executor::settled::ReadEarlier;
 use lockstep_membership::founding::{Charter, Founding, Standing, Ticket};
 use lockstep_model::{NodeId, codec::FORMAT_VERSION, era::Era, store::Fault};
 use lockstep_sequencer::Provenance;
@@ -170,6 +171,7 @@ pub struct Node {
     pub history: Arc<History>,
     pub retired_logs: Arc<lockstep_storage::RetiredLogs>,
     pub shape: Arc<Shape>,
+    pub read_earlier_summary: ReadEarlier,
 }
 
 /// Runs a node until it is told to stop, or fails. If this returns options, the node must run again with those, in a
@@ -180,8 +182,10 @@ pub(crate) fn run_node(
     options: &NodeOptions,
     berth: &Berth,
 ) -> Result<Option<NodeOptions>, NodeError> {
-    folder_watch::await_volume(options);
+    let has_waited = folder_watch::await_volume(options);
     match run_at_known_address(cluster, cluster_path, options, berth) {
+        // A new process finds the right program for the folder.
+        Err(NodeError::Previous(_)) if has_waited => Ok(Some(options.clone())),
         Err(
             NodeError::UnknownNode(_)
             | NodeError::Listen { .. }
@@ -282,6 +286,7 @@ fn run_at_known_address(
         log_clock,
         history,
         shape,
+        read_earlier_summary: berth.read_earlier_summary,
     };
     let again = match serve(&mut node, record, cluster_path, options, publish) {
         _ if node.folder.is_replaced() => Some(folder_watch::after_replacement(options)),
@@ -525,8 +530,14 @@ mod tests {
 
         let (cluster_path, nodes) = (&root.path().join(ClusterFile::NAME), vec![options.clone()]);
         let (follows_file, prepare_thread) = (false, || {});
-        let process =
-            crate::Process { cluster: &cluster, cluster_path, nodes, follows_file, prepare_thread };
+        let process = crate::Process {
+            cluster: &cluster,
+            cluster_path,
+            nodes,
+            follows_file,
+            prepare_thread,
+            read_earlier_summary: lockstep_executor::settled::NO_EARLIER_FORMAT,
+        };
         let error = process.run().unwrap_err().to_string();
         assert!(error.starts_with(&format!("{} is in use", cluster.nodes[0].api)), "{error}");
         assert!(!options.folder.exists());

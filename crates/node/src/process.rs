@@ -2,7 +2,7 @@
 //!
 //! Each replica keeps its name, folder, ports and certificate, and runs as it would alone, on a shared
 //! [`Host`]. A replica that fails ends by itself, and the others go on. Only a whole process can restart, so when one
-//! replica must, all do.
+//! replica must, all do, and those that have failed get another try.
 
 use std::{
     collections::BTreeMap,
@@ -12,9 +12,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use lockstep_executor::settled::ReadEarlier;
 use lockstep_frontend::{Command, Commands};
 use lockstep_model::NodeId;
-use lockstep_platform::{ClusterFile, reactor::Host, threads, usage};
+use lockstep_platform::{ClusterFile, open_files, reactor::Host, threads, usage};
+use lockstep_storage::descriptors;
 
 use crate::{
     NodeError, NodeOptions, node::run_node, stop_signals::StopSignals, transport::SharedTrunks,
@@ -39,6 +41,7 @@ pub struct Process<'a> {
     pub follows_file: bool,
     /// Is called first on each thread that will run turns.
     pub prepare_thread: fn(),
+    pub read_earlier_summary: ReadEarlier,
 }
 
 /// A node's place in its process.
@@ -46,6 +49,7 @@ pub(crate) struct Berth {
     pub host: Arc<Host>,
     /// `None` for a node that is alone.
     pub trunks: Option<SharedTrunks>,
+    pub read_earlier_summary: ReadEarlier,
     signals: Arc<OnceLock<StopSignals>>,
     presence: Mutex<Presence>,
 }
@@ -67,9 +71,12 @@ impl Process<'_> {
     ///
     /// The caller must run the nodes that this returns again, in a new process.
     pub fn run(self) -> Result<Vec<NodeOptions>, NodeError> {
+        open_files::share_between(self.nodes.len());
+        descriptors::be_patient();
         let (host, signals) = (Host::new()?, Arc::<OnceLock<_>>::default());
         let berth = |trunks| Berth {
             trunks,
+            read_earlier_summary: self.read_earlier_summary,
             host: host.clone(),
             signals: signals.clone(),
             presence: Mutex::default(),
@@ -115,7 +122,7 @@ impl Process<'_> {
 struct Supervisor {
     running: BTreeMap<NodeId, Member>,
     again: Vec<NodeOptions>,
-    failed: Vec<NodeId>,
+    failed: Vec<NodeOptions>,
     restart_at: Option<Instant>,
 }
 
@@ -153,13 +160,15 @@ impl Supervisor {
         }
         if self.restart_at.is_some() && signals.allow_restart() {
             self.again.extend(self.running.into_values().map(|member| member.options));
+            self.again.append(&mut self.failed);
             if let Some(Ok(file)) = followed.map(ClusterFile::load) {
                 self.again.retain(|it| file.node(it.name).is_some());
             }
             self.again.sort_by_key(|it| it.name);
             return Ok(self.again);
         }
-        if self.failed.is_empty() { Ok(Vec::new()) } else { Err(NodeError::Failed(self.failed)) }
+        let failed = Vec::from_iter(self.failed.iter().map(|it| it.name));
+        if failed.is_empty() { Ok(Vec::new()) } else { Err(NodeError::Failed(failed)) }
     }
 
     fn note_end(&mut self, name: NodeId, outcome: Outcome) {
@@ -175,7 +184,7 @@ impl Supervisor {
             Err(error) => {
                 let error = anyhow::Error::from(error);
                 tracing::error!("{name} has stopped, and the other replicas go on: {error:#}");
-                self.failed.push(name);
+                self.failed.push(member.options);
             }
         }
     }

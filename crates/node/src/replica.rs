@@ -92,6 +92,7 @@ fn run_core(
     damage: &mut Damage,
     last_fault: Option<Fault>,
 ) -> Result<(), NodeError> {
+    let read_earlier = node.read_earlier_summary;
     let Node {
         name,
         cluster,
@@ -114,7 +115,7 @@ fn run_core(
     let tables = Arc::new(open(&folder.data_dir(), &settings.memory)?);
     let store: Arc<dyn StateStore> = tables.clone();
     let finished = reactor.inbox();
-    let run = move |job: Job| job.run(&store);
+    let run = move |job: Job| job.run_converting(&store, read_earlier);
     let mut loads = Pool::new(jobs::LOADS, run.clone(), finished.clone());
     let (run_bulk, yielding) = (run.clone(), tables.clone());
     let run_bulk = move |job| yielding.yield_to_compaction(|| run_bulk(job));

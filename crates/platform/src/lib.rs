@@ -7,6 +7,7 @@ mod children;
 mod cluster_file;
 pub mod membership;
 pub mod memory_limit;
+pub mod open_files;
 pub mod reactor;
 pub mod security;
 pub mod successor;

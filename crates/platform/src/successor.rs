@@ -9,6 +9,8 @@ use lockstep_model::codec::FORMAT_VERSION;
 
 /// `FORMAT BUILD PATH`. Every later release must write it like that.
 pub const VARIABLE: &str = "LOCKSTEP_SUCCESSOR";
+/// Keeps this program's own successor while the program before runs, so that a cluster can rise by two formats.
+const KEPT_VARIABLE: &str = "LOCKSTEP_SUCCESSOR_OF_19";
 
 pub struct Successor {
     pub build: String,
@@ -20,8 +22,9 @@ impl Successor {
 
     /// The variable outlasts the upgrade, so it counts only for a program of the format before.
     pub fn get() -> Option<&'static Successor> {
-        static SUCCESSOR: LazyLock<Option<Successor>> =
-            LazyLock::new(|| Successor::parse(env::var_os(VARIABLE)?));
+        static SUCCESSOR: LazyLock<Option<Successor>> = LazyLock::new(|| {
+            [VARIABLE, KEPT_VARIABLE].into_iter().find_map(|it| Successor::parse(env::var_os(it)?))
+        });
         SUCCESSOR.as_ref()
     }
 
@@ -39,11 +42,17 @@ impl Successor {
     }
 }
 
-/// The value of [`VARIABLE`] with which this program runs the one before.
-pub fn describe_self() -> std::io::Result<OsString> {
-    let mut value = OsString::from(format!("{FORMAT_VERSION} {} ", crate::build_name()));
-    value.push(env::current_exe()?);
-    Ok(value)
+/// The variables with which this program runs the one before.
+pub fn variables_for_predecessor() -> std::io::Result<Vec<(&'static str, OsString)>> {
+    let own = describe(FORMAT_VERSION, crate::build_name(), env::current_exe()?);
+    let kept = Successor::get().map(|it| describe(Successor::FORMAT, &it.build, &it.program));
+    Ok([(VARIABLE, own)].into_iter().chain(kept.map(|it| (KEPT_VARIABLE, it))).collect())
+}
+
+fn describe(format: u32, build: &str, program: impl Into<PathBuf>) -> OsString {
+    let mut value = OsString::from(format!("{format} {build} "));
+    value.push(program.into());
+    value
 }
 
 /// The build that the operator has started, and the newest format that it speaks.

@@ -44,7 +44,7 @@ const ROOM_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(120);
 const BEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A resize that has been silent for this long is taken for dead. It stops if it comes back.
-const TURN_TIMEOUT: Duration = Duration::from_secs(4);
+pub const TURN_TIMEOUT: Duration = Duration::from_secs(4);
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// For how long the cluster may be out of reach.
 const MAX_OUTAGE: Duration = Duration::from_secs(120);

@@ -17,7 +17,7 @@ use std::{
 };
 
 use lockstep_model::Tenant;
-use rustix::process::{Resource, getrlimit};
+use lockstep_platform::open_files;
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -74,14 +74,9 @@ pub struct Tenancies {
     pub refusals: AtomicU64,
 }
 
-/// Clients get half of the file descriptors at most, so that they cannot starve the disk or the peers.
-fn max_connections() -> usize {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20) as usize / 2
-}
-
 impl Tenancies {
     pub fn new(api_bytes: usize) -> Tenancies {
-        Tenancies::within(api_bytes, max_connections())
+        Tenancies::within(api_bytes, open_files::for_clients())
     }
 
     /// Sets a sixth of `api_bytes` aside for the connections of strangers, and up to a quarter of

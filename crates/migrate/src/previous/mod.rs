@@ -1,7 +1,7 @@
 //! Takes over a folder that the program of the format before has [handed over](lockstep_node::Handover).
 //!
-//! That program has stored everything, so no log, task or loan is left. Tables and change logs stay as they are. Only
-//! the checkpoint's summary, the charter and the era are written again, which takes milliseconds whatever the data.
+//! Only the charter and the era are written again. The folder's format says nothing of its `data`, which may be absent
+//! or damaged now: a replica [converts its store](lockstep_executor::settled) whenever it opens that.
 //!
 //! Invariant: each step can be repeated, and the identity file changes last. So a crash leaves the folder handed over.
 
@@ -11,15 +11,11 @@ use std::path::Path;
 
 use anyhow::Context;
 use base64::{Engine, prelude::BASE64_STANDARD as BASE64};
-use lockstep_executor::settled;
-use lockstep_model::{
-    NodeId,
-    codec::{self, FORMAT_VERSION, PREVIOUS_FORMATS},
-    store::Fault,
-};
+use lockstep_model::codec::{self, FORMAT_VERSION, PREVIOUS_FORMATS};
 use lockstep_node::{Handover, NodeOptions};
 use lockstep_platform::ClusterFile;
-use lockstep_storage::{Folder, TableStore, sealed};
+use lockstep_storage::{Folder, sealed};
+pub use types::{config as read_previous_config, summary as read_previous_summary};
 
 use crate::folders::formats_of;
 
@@ -33,7 +29,8 @@ pub fn take_over(
     cluster: impl FnOnce() -> anyhow::Result<ClusterFile>,
     options: &NodeOptions,
 ) -> anyhow::Result<()> {
-    if !is_previous(&options.folder) {
+    // A node whose volume is missing waits for it, and then restarts.
+    if !is_previous(&options.folder) || Folder::check_links(&options.folder).is_err() {
         return Ok(());
     }
     let cluster = &cluster()?;
@@ -43,9 +40,6 @@ pub fn take_over(
     let convert = || {
         let era = (!handover.era.is_empty()).then(|| codec::decode::<types::Era>(&handover.era));
         let era = era.transpose()?.map(Into::into);
-        if let NodeId::Replica(..) = options.name {
-            convert_summary(&folder, cluster, options.name)?;
-        }
         convert_charter(&folder.path().join("founding"))?;
         anyhow::Ok(handover.accept(&folder, era)?)
     };
@@ -59,21 +53,6 @@ fn is_previous(folder: &Path) -> bool {
 
 fn handover_in(folder: &Path) -> anyhow::Result<Option<Handover>> {
     Ok(Handover::read(folder)?.filter(|it| it.format == FORMAT_VERSION))
-}
-
-fn convert_summary(folder: &Folder, cluster: &ClusterFile, name: NodeId) -> anyhow::Result<()> {
-    let data = folder.data_dir();
-    if Folder::has_no_store(&data)? {
-        return Ok(());
-    }
-    let opened = TableStore::open_within(&data, &cluster.settings_of(name).memory)
-        .and_then(|store| Ok((settled::previous_summary(&store)?, store)));
-    match opened {
-        // The node mends its store, or fetches its state.
-        Err(Fault::Corrupt(_)) | Ok((None, _)) => Ok(()),
-        Err(fault) => Err(fault.into()),
-        Ok((Some(encoded), store)) => Ok(settled::accept(&store, types::summary(&encoded)?)?),
-    }
 }
 
 /// The founding's number is the hash of the charter as it was first encoded, so the new charter states it.

@@ -1,11 +1,13 @@
-//! What a settled folder of format 18 holds, where the present format may differ.
+//! What a folder of format 18 holds, where the present format may differ.
 //!
 //! Each conversion is a struct literal without `..`, so a new field must be given its value for an old folder. The parts
 //! that are still alike use the live types, and the test below pins those. Before you change one, copy it here.
 
 use std::sync::Arc;
 
-use lockstep_executor::settled::{Moving, RecordShares, RecordTotals, Recording, Summary, Sums};
+use lockstep_executor::settled::{
+    Holding, Moving, RecordShares, RecordTotals, Recording, SentLog, Summary, Sums,
+};
 use lockstep_model::{
     self as present, BackupPlan, Epoch, LogTime, NodeId, Parent, Placement, Secret,
     catalog::Catalog,
@@ -15,6 +17,7 @@ use lockstep_model::{
     log::{Branch, Stamp},
     moves::Moves,
     revoked::Revoked,
+    slice::LoanId,
     standby::Standby,
 };
 use serde::Deserialize;
@@ -25,6 +28,11 @@ enum Config {
     WithBranches(Fields, Branches),
     WithRevoked(Fields, Branches, Revoked),
     WithReceiptRetention(Fields, Branches, Revoked, u64),
+}
+
+/// Decodes the configuration of a cluster that has yet to be finalised.
+pub fn config(encoded: &[u8]) -> Result<Arc<present::Config>, Malformed> {
+    codec::decode(encoded).map(Config::into_present)
 }
 
 #[derive(Deserialize)]
@@ -140,20 +148,26 @@ struct Head {
 }
 
 #[derive(Deserialize)]
+struct Loans {
+    _holdings: Vec<(LoanId, Holding)>,
+    _sent_log: SentLog,
+}
+
+#[derive(Deserialize)]
 struct Tail {
     record_shares: RecordShares,
     recording: Recording,
     moving: Moving,
 }
 
-/// No tasks, no loans, and a sent log without piles or bytes.
-const NO_WORK: [u8; 4] = [0; 4];
-
-/// `None` if it is not settled, as when the data's volume has been restored since the handover.
+/// `None` if it has tasks, and so is not of the pause. A store that was absent or damaged at the handover still has its
+/// loans and sent log, which are left out.
 pub fn summary(mut encoded: &[u8]) -> Result<Option<Summary>, Malformed> {
-    let head: Head = codec::take(&mut encoded)?;
-    let Some(rest) = encoded.strip_prefix(&NO_WORK) else { return Ok(None) };
-    let tail: Tail = codec::decode(rest)?;
+    let (head, tasks): (Head, usize) = codec::take(&mut encoded)?;
+    if tasks > 0 {
+        return Ok(None);
+    }
+    let (_, tail): (Loans, Tail) = codec::decode(encoded)?;
     Ok(Some(Summary {
         admitted: head.admitted,
         time: head.time,
@@ -189,4 +203,5 @@ fn the_types_that_are_shared_with_the_present_format_are_as_in_format_18() {
             Tail, Label
         ]
     );
+    present::assert_formats!((FORMAT_VERSION, "LOANSDIGEST"), [Loans]);
 }

@@ -45,7 +45,7 @@ const OUTLET_WAIT: Duration = Duration::from_millis(5);
 /// More than the cores' window, with its repeats.
 const MAX_QUEUED_MESSAGES: usize = 256;
 /// Of the callers that have not named a ticket, the oldest gives way to a new one.
-const MAX_STRANGERS: usize = 8;
+pub const MAX_STRANGERS: usize = 8;
 const MAX_TICKET_BYTES: usize = 64;
 const SCRATCH_BYTES: usize = 512 << 10;
 /// That of the jobs which read and store the pieces.
@@ -58,6 +58,7 @@ pub struct Bulk {
     /// When the last message was queued for any of them.
     sent_at: Option<Time>,
     strangers: VecDeque<Weak<TcpStream>>,
+    max_strangers: usize,
     inlet: Option<Inlet>,
     arrived: Arc<Inbox<(NodeId, Sibling)>>,
 }
@@ -114,9 +115,9 @@ fn ticket_of(message: &Sibling) -> Option<u64> {
 }
 
 impl Bulk {
-    pub fn new(me: NodeId, arrived: Arc<Inbox<(NodeId, Sibling)>>) -> Bulk {
+    pub fn new(me: NodeId, arrived: Arc<Inbox<(NodeId, Sibling)>>, max_strangers: usize) -> Bulk {
         let (outlets, sent_at, strangers, inlet) = Default::default();
-        Bulk { me, outlets, sent_at, strangers, inlet, arrived }
+        Bulk { me, outlets, sent_at, strangers, max_strangers, inlet, arrived }
     }
 
     fn send(&mut self, now: Time, to: NodeId, ticket: u64, message: Sibling) {
@@ -182,7 +183,7 @@ impl Bulk {
             self.outlets.lock().unwrap().values().any(|outlet| outlet.socket.ptr_eq(it))
         };
         self.strangers.retain(|it| it.strong_count() > 0 && !is_served(it));
-        if self.strangers.len() == MAX_STRANGERS {
+        if self.strangers.len() == self.max_strangers {
             self.strangers.pop_front().inspect(shut_down);
         }
         self.strangers.push_back(Arc::downgrade(&socket));

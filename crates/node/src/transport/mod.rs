@@ -55,6 +55,7 @@ use crate::NodeError;
 use lockstep_platform::{
     ClusterFile,
     membership::{Lease, Membership, Replacement},
+    open_files,
     reactor::{self, Inbox, Reactor, Seat},
     security::{Gossip, LiveIdentity},
 };
@@ -67,7 +68,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 const SCRATCH_BYTES: usize = 128 << 10;
 /// A backlog below this size is never full.
 const MIN_BACKLOG_BYTES: usize = 256 << 10;
-/// Callers that have not said hello, beyond one for each node. The oldest gives way to a new one.
+/// Callers that have not said hello, beyond one for each node, if files allow. The oldest gives way to a new one.
 const SPARE_STRANGERS: usize = 64;
 /// A handshake is work for the core's thread, so only so many begin in one turn.
 const ACCEPTS_PER_TURN: usize = 16;
@@ -105,6 +106,7 @@ pub struct Transport {
     accept_at: Time,
     scratch: Vec<u8>,
     max_backlog_bytes: usize,
+    max_strangers: usize,
     traffic: Traffic,
     identity: Option<LiveIdentity>,
     gossip: Option<Gossip>,
@@ -121,13 +123,18 @@ impl Transport {
     ) -> io::Result<Transport> {
         let listener = TcpListener::from_std(listener);
         reactor.seat().register(&listener, LISTENER)?;
+        // The callers for bulk have places of their own.
+        let unknown_peers = open_files::for_unknown_peers();
+        let max_bulk_strangers = (unknown_peers / 4).min(bulk::MAX_STRANGERS);
         Ok(Transport {
             me,
             hello: Hello::new(&cluster, me),
             max_backlog_bytes: cluster.settings_of(me).memory.peer_bytes,
+            max_strangers: (cluster.nodes.len() + SPARE_STRANGERS)
+                .min(unknown_peers - max_bulk_strangers),
             trunks: Trunks::new(reactor.seat().clone()),
             shared_trunks: None,
-            bulk: Bulk::new(me, reactor.inbox()),
+            bulk: Bulk::new(me, reactor.inbox(), max_bulk_strangers),
             delays: cluster.settings.link_delays(),
             release_at: NEVER,
             delaying: Vec::new(),
@@ -468,7 +475,7 @@ impl Transport {
 
     fn limit_strangers(&mut self, now: Time) {
         let strangers = || self.connections.iter().filter(|(_, it)| it.peer.is_none());
-        if strangers().count() > self.cluster.nodes.len() + SPARE_STRANGERS
+        if strangers().count() > self.max_strangers
             && let Some((oldest, _)) = strangers().min_by_key(|(_, it)| it.deadline())
         {
             self.close(now, oldest, Ended::Refused("too many callers are silent".into()));

@@ -11,6 +11,7 @@ use lockstep_model::{
 use crate::{
     checkpoint::{self, Label},
     repair::weight::weight_of,
+    settled::ReadEarlier,
     state::{SlotSums, checksum, layout},
 };
 
@@ -40,7 +41,11 @@ pub(super) struct Goal {
 
 impl Survey {
     /// Reads the whole store.
-    pub fn of(store: &dyn StateStore, hash_key: &HashKey) -> Result<Survey, Fault> {
+    pub fn of(
+        store: &dyn StateStore,
+        hash_key: &HashKey,
+        read_earlier: ReadEarlier,
+    ) -> Result<Survey, Fault> {
         let salvage = store.salvage(&is_sound)?;
         let (mut holes, mut mixed_tags, mut last_pack) = (salvage.holes(), Vec::new(), None);
         let (mut total, mut found) = (StateHash::default(), SlotSums::default());
@@ -58,7 +63,7 @@ impl Survey {
             }
             true
         })?;
-        let goal = Goal::of(&*salvage, total, &found);
+        let goal = Goal::of(&*salvage, total, &found, read_earlier);
         let has_found_damage = salvage.has_found_damage() || !holes.is_empty();
         holes.iter_mut().for_each(|it| it.end = it.end.clone().min(layout::SLOT_SUMS.into()));
         holes.retain(|hole| hole.start < hole.end);
@@ -79,10 +84,16 @@ impl Survey {
 }
 
 impl Goal {
-    fn of(salvage: &dyn Salvage, total: StateHash, found: &SlotSums) -> Result<Goal, String> {
+    fn of(
+        salvage: &dyn Salvage,
+        total: StateHash,
+        found: &SlotSums,
+        read_earlier: ReadEarlier,
+    ) -> Result<Goal, String> {
         let lost = || "its checkpoint's summary is lost".to_string();
-        let summary = (checkpoint::stored_summary(salvage).map_err(|_| lost())?)
-            .ok_or("its last state transfer is unfinished")?;
+        let summary = (checkpoint::summary_of_any_format(salvage, read_earlier)
+            .map_err(|_| lost())?)
+        .ok_or("it has an unfinished state transfer, or has missed an upgrade")?;
         let fits = |label: Label| {
             (label.watermark, label.stored_hash) == (summary.watermark(), summary.stored_hash())
         };
