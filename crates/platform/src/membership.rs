@@ -352,12 +352,16 @@ impl Membership {
         if self.place.is_some() {
             return Ok(());
         }
-        if Some(&claim.node) != self.here.as_ref() {
-            return Err(replaced_by(&claim.node));
-        }
+        self.check_offered(&claim)?;
         self.fence.learn(vec![claim]);
         self.fence.resume(|_| true);
         Ok(())
+    }
+
+    /// Fails if the folder is empty, and this claim to its name is for other addresses than its own.
+    pub fn check_offered(&self, claim: &Replacement) -> Result<(), MembershipError> {
+        let is_others = self.place.is_none() && Some(&claim.node) != self.here.as_ref();
+        if is_others { Err(replaced_by(&claim.node)) } else { Ok(()) }
     }
 
     /// Gives an empty folder the claim that its machine has made, whatever address its cluster file has for it.

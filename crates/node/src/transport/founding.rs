@@ -40,6 +40,11 @@ impl Transport {
         peers.filter_map(|it| it.offered_claim.clone()).max_by_key(|it| it.incarnation)
     }
 
+    /// Fails if the peers of that site know this empty folder's name at another address.
+    pub fn check_offered_claim(&self, site: Site) -> Result<(), NodeError> {
+        Ok(self.offered_claim(site).map_or(Ok(()), |it| self.membership.check_offered(&it))?)
+    }
+
     /// Stores where the folder runs. A folder that has not run yet joins `site`.
     pub fn settle(&mut self, site: Site) -> Result<(), NodeError> {
         if let Some(latest) = self.offered_claim(site) {
