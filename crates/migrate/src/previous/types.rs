@@ -203,5 +203,5 @@ fn the_types_that_are_shared_with_the_present_format_are_as_in_format_18() {
             Tail, Label
         ]
     );
-    present::assert_formats!((FORMAT_VERSION, "LOANSDIGEST"), [Loans]);
+    present::assert_formats!((FORMAT_VERSION, "c88da2f10a592194"), [Loans]);
 }
