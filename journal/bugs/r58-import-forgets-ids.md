@@ -34,3 +34,5 @@ So no import can be right for both. Refusing such files would refuse every CSV, 
 client's bounded reads refused. One that lies behind is another transaction's, in the feed and for `explain`. Both promises hold only if the new history goes on from the old one's epochs, which is settled at its founding. A restore does that.
 
 **Test.** `import_forgets_ids.py`, with the cases `dated` and `prefix`. `position` and `rows` still show.
+
+**A try that is left.** If `init` began the epochs at a number that follows the date, as it now begins the log time at random, an older cluster's positions would nearly always lie before a newer one's genesis. They would then be in nobody's future, and name no other transaction. Every epoch would have twelve digits from the start, which is all that a sent call's name has room for.

@@ -2,8 +2,12 @@
 
 So a bid passes on an auction that has ended. The nodes are stopped, and their monotonic clocks
 set back by as long. CONTROL=1 waits a second after the waking. It needs `cc`.
+CASE=deploy sends a deploy with a timeout of a second meanwhile, which must not run.
 """
 
+import contextlib
+import http.client
+import json
 import mmap
 import os
 import signal
@@ -11,7 +15,7 @@ import struct
 import subprocess
 import time
 
-from common import CONTROL, HERE, Cluster, conclude, scratch, word
+from common import CONTROL, HERE, PORT, Cluster, conclude, scratch, word
 from steps_module import STEPS_MODULE
 
 SLEEP_S = 10
@@ -35,15 +39,29 @@ def lateness_s():
     return sent_at - int(row["value"]) / 1000
 
 
+@contextlib.contextmanager
+def asleep():
+    cluster.signal(signal.SIGSTOP, *cluster.names)
+    # The clocks must not go back, even for a node that takes a moment to stop.
+    for name in cluster.names:
+        os.waitid(os.P_PID, cluster.processes[name].pid, os.WSTOPPED)
+    stopped_at = time.monotonic_ns()
+    yield
+    time.sleep(SLEEP_S)
+    ahead_ns[:] = struct.pack("q", stopped_at - time.monotonic_ns())
+    cluster.signal(signal.SIGCONT, *cluster.names)
+
+
+if os.environ.get("CASE") == "deploy":
+    link = http.client.HTTPConnection("127.0.0.1", PORT, timeout=60)
+    with asleep():
+        link.request("PUT", "/v1/modules/late?timeout_ms=1000", STEPS_MODULE)
+    answer = word(json.load(link.getresponse()))
+    conclude(answer == "committed", f"{SLEEP_S} s after it was sent, the deploy got {answer}")
+
 assert lateness_s() < 5
-cluster.signal(signal.SIGSTOP, *cluster.names)
-# The clocks must not go back, even for a node that takes a moment to stop.
-for name in cluster.names:
-    os.waitid(os.P_PID, cluster.processes[name].pid, os.WSTOPPED)
-stopped_at = time.monotonic_ns()
-time.sleep(SLEEP_S)
-ahead_ns[:] = struct.pack("q", stopped_at - time.monotonic_ns())
-cluster.signal(signal.SIGCONT, *cluster.names)
+with asleep():
+    pass
 time.sleep(CONTROL)
 late_s = lateness_s()
 conclude(late_s > 5, f"now() was {late_s:.1f} s late")

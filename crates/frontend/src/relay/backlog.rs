@@ -17,6 +17,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+// A request also lies unread while the machine sleeps.
+use boot_time::Instant as Uptime;
 use futures::{Stream, StreamExt};
 use lockstep_model::clock::LastEmpty;
 use tokio::{
@@ -31,7 +33,7 @@ use crate::access::guard::Denial;
 const MAX_IDLE_LOOKS: u32 = 6;
 
 pub struct Backlog {
-    since: Mutex<Instant>,
+    since: Mutex<Uptime>,
     /// How often the source is looked at while it is idle.
     look_interval: Duration,
     /// That of a stream's connection. An empty stream says nothing of what still waits there.
@@ -40,27 +42,35 @@ pub struct Backlog {
 
 impl Backlog {
     pub fn new(since: Instant, look_interval: Duration) -> Arc<Backlog> {
+        Backlog::at(Uptime::now() - since.elapsed(), look_interval)
+    }
+
+    fn at(since: Uptime, look_interval: Duration) -> Arc<Backlog> {
         Arc::new(Backlog { since: since.into(), look_interval, outer: None })
     }
 
     pub fn within(outer: Arc<Backlog>) -> Arc<Backlog> {
-        let (since, look_interval) = (outer.since().into(), outer.look_interval);
+        let (since, look_interval) = (outer.emptied().into(), outer.look_interval);
         Arc::new(Backlog { since, look_interval, outer: Some(outer) })
     }
 
     /// Nothing that has just been read came before this.
     pub fn since(&self) -> Instant {
+        Instant::now() - self.emptied().elapsed()
+    }
+
+    fn emptied(&self) -> Uptime {
         *self.since.lock().unwrap()
     }
 
     /// For a call that has just been read. It stays as it is, whatever the source does next.
     pub fn as_of_now(&self) -> Arc<Backlog> {
-        Backlog::new(self.since(), self.look_interval)
+        Backlog::at(self.emptied(), self.look_interval)
     }
 
     /// Fails if what has just been read may have lain unread for longer than its caller waits.
     pub fn check(&self, timeout: Duration) -> Result<(), Denial> {
-        if self.since().elapsed() < timeout + MAX_IDLE_LOOKS * self.look_interval {
+        if self.emptied().elapsed() < timeout + MAX_IDLE_LOOKS * self.look_interval {
             return Ok(());
         }
         let message = "the call lay unread for longer than its timeout, and has not run".into();
@@ -72,7 +82,7 @@ impl Backlog {
 pub struct Watched<Source> {
     source: Source,
     backlog: Arc<Backlog>,
-    last_empty: LastEmpty<Instant>,
+    last_empty: LastEmpty<Uptime>,
     looks: Interval,
 }
 
@@ -80,7 +90,7 @@ impl<Source> Watched<Source> {
     pub fn new(source: Source, backlog: Arc<Backlog>) -> Watched<Source> {
         let mut looks = interval(backlog.look_interval);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Watched { source, last_empty: LastEmpty::new(backlog.since()), backlog, looks }
+        Watched { source, last_empty: LastEmpty::new(backlog.emptied()), backlog, looks }
     }
 
     pub fn source_mut(&mut self) -> &mut Source {
@@ -90,7 +100,7 @@ impl<Source> Watched<Source> {
     /// A source also seems empty to a task that has used up its turn, but then so does the timer.
     fn observe<T>(&mut self, poll: Poll<T>, context: &mut Context) -> Poll<T> {
         while poll.is_pending() && self.looks.poll_tick(context).is_ready() {
-            let as_of = self.backlog.outer.as_deref().map_or_else(Instant::now, Backlog::since);
+            let as_of = self.backlog.outer.as_deref().map_or_else(Uptime::now, Backlog::emptied);
             self.last_empty.found_empty(as_of);
             *self.backlog.since.lock().unwrap() = self.last_empty.since();
         }
@@ -104,7 +114,7 @@ impl Watched<TcpListener> {
         let accept =
             |context: &mut Context| self.observe(self.source.poll_accept(context), context);
         let (stream, _) = std::future::poll_fn(accept).await?;
-        Ok((stream, Backlog::new(self.backlog.since(), self.backlog.look_interval)))
+        Ok((stream, self.backlog.as_of_now()))
     }
 }
 
@@ -138,19 +148,19 @@ mod tests {
 
     #[tokio::test]
     async fn a_stream_is_no_fresher_than_its_connection_was_when_the_stream_was_empty() {
-        let start = Instant::now();
-        let connection = Backlog::new(start, LOOK_EVERY);
+        let start = Uptime::now();
+        let connection = Backlog::at(start, LOOK_EVERY);
         let backlog = Backlog::within(connection.clone());
         let mut idle = Watched::new(stream::pending::<()>(), backlog.clone());
         let mut look = async || {
             tokio::time::sleep(LOOK_EVERY + LOOK_EVERY / 10).await;
             assert!(idle.next().now_or_never().is_none());
-            backlog.since()
+            backlog.emptied()
         };
         assert_eq!([look().await, look().await], [start; 2]);
 
-        let caught_up = Instant::now();
+        let caught_up = Uptime::now();
         *connection.since.lock().unwrap() = caught_up;
-        assert_eq!([backlog.since(), look().await, look().await], [start, start, caught_up]);
+        assert_eq!([backlog.emptied(), look().await, look().await], [start, start, caught_up]);
     }
 }

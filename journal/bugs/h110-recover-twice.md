@@ -1,4 +1,4 @@
-# K16. After a power cut as an era closed, the first `recover` failed
+# H110. After a power cut as an era closed, the first `recover` failed
 
 **Found by** an independent test of the upgrade, by a model, in 4 of 8 runs.
 

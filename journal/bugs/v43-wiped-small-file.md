@@ -1,4 +1,4 @@
-# K29. One bad sector in a small file stopped a node until its folder was emptied
+# V43. One bad sector in a small file stopped a node until its folder was emptied
 
 **Found by** a reading of the journal, by a model. [H92](h92-bad-sector-stops-node.md) had left it.
 
