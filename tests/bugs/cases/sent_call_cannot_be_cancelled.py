@@ -11,13 +11,8 @@ import subprocess
 import time
 
 from common import CONTROL, HERE, Cluster, conclude, scratch, until
+from sender_module import MODULE
 
-# `buy KEY pay` sends `pay KEY`, which adds 1 to KEY.
-MODULE = bytes.fromhex(
-    "0061736d0100000001120360027f7e017e60047f7f7e7f0060017f00022002086c6f636b737465700361646400"
-    "00086c6f636b737465700473656e6400010303020202070d020362757900020370617900030a18020c00410241"
-    "014200410010010b09004101420110001a0b"
-)
 folder = scratch()
 build = ["cc", "-shared", "-fPIC", "-o", f"{folder}/clock.so", f"{HERE}/shifted_clock.c"]
 subprocess.run(build, check=True)
