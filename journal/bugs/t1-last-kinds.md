@@ -112,3 +112,6 @@ Of 3,000 seeds from 340000000, on `e1b338ef`, five fail. None shows a wrong answ
 | 340002853, 340002890 | fresh requests did not commit in time after the healing. All nodes served, and the sequencers called many keys backlogged. In the first, no replica had completed an epoch after 6777, and the head was 6856 |
 | 340000797 | while all of partition 0 was down, 4 of 186 requests that did not name it had no outcome in time. That resembles H11 |
 | 340000987 | a sequencer held 257,494 bytes of slices, where its share was 78,606 |
+
+Later independent tests, by models, traced three of these. In 340002708 nothing could be restored yet, so by reading only the error's kind is wrong: `await_changes` accepts a progress that is still only in memory. 771000556, the one failure of 3,000 more seeds, has the same message.
+340002853 and 340002890 are H95's starvation of wide reads, and other requests commit until the end.
