@@ -17,5 +17,8 @@ While requests wait for a link, the endpoints and the sequencers are probed in t
 
 **Cost.** Behind a balancer, a write takes one more hop unless it lands on its link's sequencer. A client makes one more connection every 30 s while it is busy, and its first request after 50 s of idleness waits for a probe.
 
+Eight callers straight at a cluster, all on one shared core, in alternating runs of 4 s: C# made 990 and 981 payments a second before, and 1,019 and 974 after. Java made 400 and 491 before, and 335 and 664 after, which is within that core's noise. The hop was not timed.
+After an outage of all sequencers, each of six clients at three doors committed within 0.9 s of the first `/readyz`, whether it had started in the outage or before it (one run of each).
+
 **What it does not do.** A new branch of the history needs two sequencers with one lane and three otherwise, as in the other clients, but they need not be members of the epoch log.
 Through an address that is no node's own, it is believed after three rounds in which no node has offered the client's branch.
