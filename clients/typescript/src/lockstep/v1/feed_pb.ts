@@ -13,12 +13,8 @@ import type { Message } from "@bufbuild/protobuf";
 /**
  * Describes the file lockstep/v1/feed.proto.
  */
-export const file_lockstep_v1_feed: GenFile =
-  /*@__PURE__*/
-  fileDesc(
-    "ChZsb2Nrc3RlcC92MS9mZWVkLnByb3RvEgtsb2Nrc3RlcC52MSJGCgtGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSJwoGZmlsdGVyGAIgASgLMhcubG9ja3N0ZXAudjEuRmVlZEZpbHRlciJRCgpGZWVkRmlsdGVyEhAKCHByZWZpeGVzGAEgAygMEhIKCnByb2NlZHVyZXMYAiADKAkSDQoFc2hhcmUYAyABKA0SDgoGc2hhcmVzGAQgASgNIl8KCEZlZWRQYWdlEjIKDHRyYW5zYWN0aW9ucxgBIAMoCzIcLmxvY2tzdGVwLnYxLkZlZWRUcmFuc2FjdGlvbhIOCgZjdXJzb3IYAiABKAkSDwoHaGlzdG9yeRgDIAEoCSLXAQoPRmVlZFRyYW5zYWN0aW9uEicKCHBvc2l0aW9uGAEgASgLMhUubG9ja3N0ZXAudjEuUG9zaXRpb24SCgoCaWQYAiABKAwSDwoHdGltZV9tcxgDIAEoBBIRCglwcm9jZWR1cmUYBCABKAkSFgoObW9kdWxlX3ZlcnNpb24YBSABKA0SDAoEYXJncxgGIAMoDBIOCgZyZXN1bHQYByABKAwSJgoGd3JpdGVzGAggAygLMhYubG9ja3N0ZXAudjEuRmVlZFdyaXRlEg0KBXRpbWVyGAkgASgIIngKCUZlZWRXcml0ZRILCgNrZXkYASABKAwSEwoGYmVmb3JlGAIgASgMSACIAQESEgoFYWZ0ZXIYAyABKAxIAYgBARIUCgdkZXBvc2l0GAQgASgJSAKIAQFCCQoHX2JlZm9yZUIICgZfYWZ0ZXJCCgoIX2RlcG9zaXQisAEKFFBhcnRpdGlvbkZlZWRSZXF1ZXN0EiQKBXN0YXJ0GAEgASgLMhUubG9ja3N0ZXAudjEuUG9zaXRpb24SIgoDZW5kGAIgASgLMhUubG9ja3N0ZXAudjEuUG9zaXRpb24SJwoGZmlsdGVyGAMgASgLMhcubG9ja3N0ZXAudjEuRmVlZEZpbHRlchIRCgltYXhfYnl0ZXMYBCABKA0SEgoKbWF5X2V4Y2VlZBgFIAEoCCL8AQoRUGFydGl0aW9uRmVlZFBhZ2USMgoFaXRlbXMYASADKAsyIy5sb2Nrc3RlcC52MS5QYXJ0aXRpb25GZWVkUGFnZS5JdGVtEiIKA2VuZBgCIAEoCzIVLmxvY2tzdGVwLnYxLlBvc2l0aW9uEg8KB2hpc3RvcnkYAyABKAkSFAoMYmVnaW5zX2xhdGVyGAQgASgIEg0KBWhvc3RzGAUgASgNEhMKC2tub3duX2Vwb2NoGAYgASgEGkQKBEl0ZW0SJwoIcG9zaXRpb24YASABKAsyFS5sb2Nrc3RlcC52MS5Qb3NpdGlvbhITCgt0cmFuc2FjdGlvbhgCIAEoDCI2ChFUcmFuc2FjdGlvblJlY29yZBITCgt0cmFuc2FjdGlvbhgBIAEoDBIMCgRjb2RlGAIgASgMMtsBCgRGZWVkEjsKCFJlYWRGZWVkEhgubG9ja3N0ZXAudjEuRmVlZFJlcXVlc3QaFS5sb2Nrc3RlcC52MS5GZWVkUGFnZRJSCg1SZWFkUGFydGl0aW9uEiEubG9ja3N0ZXAudjEuUGFydGl0aW9uRmVlZFJlcXVlc3QaHi5sb2Nrc3RlcC52MS5QYXJ0aXRpb25GZWVkUGFnZRJCCglHZXRSZWNvcmQSFS5sb2Nrc3RlcC52MS5Qb3NpdGlvbhoeLmxvY2tzdGVwLnYxLlRyYW5zYWN0aW9uUmVjb3JkYgZwcm90bzM",
-    [file_lockstep_v1_lockstep],
-  );
+export const file_lockstep_v1_feed: GenFile = /*@__PURE__*/
+  fileDesc("ChZsb2Nrc3RlcC92MS9mZWVkLnByb3RvEgtsb2Nrc3RlcC52MSJGCgtGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSJwoGZmlsdGVyGAIgASgLMhcubG9ja3N0ZXAudjEuRmVlZEZpbHRlciJRCgpGZWVkRmlsdGVyEhAKCHByZWZpeGVzGAEgAygMEhIKCnByb2NlZHVyZXMYAiADKAkSDQoFc2hhcmUYAyABKA0SDgoGc2hhcmVzGAQgASgNIl8KCEZlZWRQYWdlEjIKDHRyYW5zYWN0aW9ucxgBIAMoCzIcLmxvY2tzdGVwLnYxLkZlZWRUcmFuc2FjdGlvbhIOCgZjdXJzb3IYAiABKAkSDwoHaGlzdG9yeRgDIAEoCSLXAQoPRmVlZFRyYW5zYWN0aW9uEicKCHBvc2l0aW9uGAEgASgLMhUubG9ja3N0ZXAudjEuUG9zaXRpb24SCgoCaWQYAiABKAwSDwoHdGltZV9tcxgDIAEoBBIRCglwcm9jZWR1cmUYBCABKAkSFgoObW9kdWxlX3ZlcnNpb24YBSABKA0SDAoEYXJncxgGIAMoDBIOCgZyZXN1bHQYByABKAwSJgoGd3JpdGVzGAggAygLMhYubG9ja3N0ZXAudjEuRmVlZFdyaXRlEg0KBXRpbWVyGAkgASgIIngKCUZlZWRXcml0ZRILCgNrZXkYASABKAwSEwoGYmVmb3JlGAIgASgMSACIAQESEgoFYWZ0ZXIYAyABKAxIAYgBARIUCgdkZXBvc2l0GAQgASgJSAKIAQFCCQoHX2JlZm9yZUIICgZfYWZ0ZXJCCgoIX2RlcG9zaXQisAEKFFBhcnRpdGlvbkZlZWRSZXF1ZXN0EiQKBXN0YXJ0GAEgASgLMhUubG9ja3N0ZXAudjEuUG9zaXRpb24SIgoDZW5kGAIgASgLMhUubG9ja3N0ZXAudjEuUG9zaXRpb24SJwoGZmlsdGVyGAMgASgLMhcubG9ja3N0ZXAudjEuRmVlZEZpbHRlchIRCgltYXhfYnl0ZXMYBCABKA0SEgoKbWF5X2V4Y2VlZBgFIAEoCCL8AQoRUGFydGl0aW9uRmVlZFBhZ2USMgoFaXRlbXMYASADKAsyIy5sb2Nrc3RlcC52MS5QYXJ0aXRpb25GZWVkUGFnZS5JdGVtEiIKA2VuZBgCIAEoCzIVLmxvY2tzdGVwLnYxLlBvc2l0aW9uEg8KB2hpc3RvcnkYAyABKAkSFAoMYmVnaW5zX2xhdGVyGAQgASgIEg0KBWhvc3RzGAUgASgNEhMKC2tub3duX2Vwb2NoGAYgASgEGkQKBEl0ZW0SJwoIcG9zaXRpb24YASABKAsyFS5sb2Nrc3RlcC52MS5Qb3NpdGlvbhITCgt0cmFuc2FjdGlvbhgCIAEoDCI2ChFUcmFuc2FjdGlvblJlY29yZBITCgt0cmFuc2FjdGlvbhgBIAEoDBIMCgRjb2RlGAIgASgMMtsBCgRGZWVkEjsKCFJlYWRGZWVkEhgubG9ja3N0ZXAudjEuRmVlZFJlcXVlc3QaFS5sb2Nrc3RlcC52MS5GZWVkUGFnZRJSCg1SZWFkUGFydGl0aW9uEiEubG9ja3N0ZXAudjEuUGFydGl0aW9uRmVlZFJlcXVlc3QaHi5sb2Nrc3RlcC52MS5QYXJ0aXRpb25GZWVkUGFnZRJCCglHZXRSZWNvcmQSFS5sb2Nrc3RlcC52MS5Qb3NpdGlvbhoeLmxvY2tzdGVwLnYxLlRyYW5zYWN0aW9uUmVjb3JkYgZwcm90bzM", [file_lockstep_v1_lockstep]);
 
 /**
  * @generated from message lockstep.v1.FeedRequest
@@ -42,8 +38,7 @@ export type FeedRequest = Message<"lockstep.v1.FeedRequest"> & {
  * Describes the message lockstep.v1.FeedRequest.
  * Use `create(FeedRequestSchema)` to create a new message.
  */
-export const FeedRequestSchema: GenMessage<FeedRequest> =
-  /*@__PURE__*/
+export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_feed, 0);
 
 /**
@@ -83,8 +78,7 @@ export type FeedFilter = Message<"lockstep.v1.FeedFilter"> & {
  * Describes the message lockstep.v1.FeedFilter.
  * Use `create(FeedFilterSchema)` to create a new message.
  */
-export const FeedFilterSchema: GenMessage<FeedFilter> =
-  /*@__PURE__*/
+export const FeedFilterSchema: GenMessage<FeedFilter> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_feed, 1);
 
 /**
@@ -116,8 +110,7 @@ export type FeedPage = Message<"lockstep.v1.FeedPage"> & {
  * Describes the message lockstep.v1.FeedPage.
  * Use `create(FeedPageSchema)` to create a new message.
  */
-export const FeedPageSchema: GenMessage<FeedPage> =
-  /*@__PURE__*/
+export const FeedPageSchema: GenMessage<FeedPage> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_feed, 2);
 
 /**
@@ -184,8 +177,7 @@ export type FeedTransaction = Message<"lockstep.v1.FeedTransaction"> & {
  * Describes the message lockstep.v1.FeedTransaction.
  * Use `create(FeedTransactionSchema)` to create a new message.
  */
-export const FeedTransactionSchema: GenMessage<FeedTransaction> =
-  /*@__PURE__*/
+export const FeedTransactionSchema: GenMessage<FeedTransaction> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_feed, 3);
 
 /**
@@ -221,8 +213,7 @@ export type FeedWrite = Message<"lockstep.v1.FeedWrite"> & {
  * Describes the message lockstep.v1.FeedWrite.
  * Use `create(FeedWriteSchema)` to create a new message.
  */
-export const FeedWriteSchema: GenMessage<FeedWrite> =
-  /*@__PURE__*/
+export const FeedWriteSchema: GenMessage<FeedWrite> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_feed, 4);
 
 /**
@@ -261,8 +252,7 @@ export type PartitionFeedRequest = Message<"lockstep.v1.PartitionFeedRequest"> &
  * Describes the message lockstep.v1.PartitionFeedRequest.
  * Use `create(PartitionFeedRequestSchema)` to create a new message.
  */
-export const PartitionFeedRequestSchema: GenMessage<PartitionFeedRequest> =
-  /*@__PURE__*/
+export const PartitionFeedRequestSchema: GenMessage<PartitionFeedRequest> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_feed, 5);
 
 /**
@@ -312,8 +302,7 @@ export type PartitionFeedPage = Message<"lockstep.v1.PartitionFeedPage"> & {
  * Describes the message lockstep.v1.PartitionFeedPage.
  * Use `create(PartitionFeedPageSchema)` to create a new message.
  */
-export const PartitionFeedPageSchema: GenMessage<PartitionFeedPage> =
-  /*@__PURE__*/
+export const PartitionFeedPageSchema: GenMessage<PartitionFeedPage> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_feed, 6);
 
 /**
@@ -337,8 +326,7 @@ export type PartitionFeedPage_Item = Message<"lockstep.v1.PartitionFeedPage.Item
  * Describes the message lockstep.v1.PartitionFeedPage.Item.
  * Use `create(PartitionFeedPage_ItemSchema)` to create a new message.
  */
-export const PartitionFeedPage_ItemSchema: GenMessage<PartitionFeedPage_Item> =
-  /*@__PURE__*/
+export const PartitionFeedPage_ItemSchema: GenMessage<PartitionFeedPage_Item> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_feed, 6, 0);
 
 /**
@@ -364,8 +352,7 @@ export type TransactionRecord = Message<"lockstep.v1.TransactionRecord"> & {
  * Describes the message lockstep.v1.TransactionRecord.
  * Use `create(TransactionRecordSchema)` to create a new message.
  */
-export const TransactionRecordSchema: GenMessage<TransactionRecord> =
-  /*@__PURE__*/
+export const TransactionRecordSchema: GenMessage<TransactionRecord> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_feed, 7);
 
 /**
@@ -385,7 +372,7 @@ export const Feed: GenService<{
     methodKind: "unary";
     input: typeof FeedRequestSchema;
     output: typeof FeedPageSchema;
-  };
+  },
   /**
    * What a sequencer asks each partition's replicas, with its caller's token. Not for clients.
    *
@@ -395,7 +382,7 @@ export const Feed: GenService<{
     methodKind: "unary";
     input: typeof PartitionFeedRequestSchema;
     output: typeof PartitionFeedPageSchema;
-  };
+  },
   /**
    * Gives all that is recorded of one transaction, if this replica's partition ran it. The token needs the
    * role "explain" or "admin". It fails as Backup.ReadChanges does.
@@ -406,5 +393,7 @@ export const Feed: GenService<{
     methodKind: "unary";
     input: typeof PositionSchema;
     output: typeof TransactionRecordSchema;
-  };
-}> = /*@__PURE__*/ serviceDesc(file_lockstep_v1_feed, 0);
+  },
+}> = /*@__PURE__*/
+  serviceDesc(file_lockstep_v1_feed, 0);
+

@@ -11,11 +11,8 @@ import type { Message } from "@bufbuild/protobuf";
 /**
  * Describes the file lockstep/v1/lockstep.proto.
  */
-export const file_lockstep_v1_lockstep: GenFile =
-  /*@__PURE__*/
-  fileDesc(
-    "Chpsb2Nrc3RlcC92MS9sb2Nrc3RlcC5wcm90bxILbG9ja3N0ZXAudjEiMgoIUmVxdWVzdHMSJgoIcmVxdWVzdHMYASADKAsyFC5sb2Nrc3RlcC52MS5SZXF1ZXN0IkAKB0Fuc3dlcnMSJAoHYW5zd2VycxgBIAMoCzITLmxvY2tzdGVwLnYxLkFuc3dlchIPCgdoaXN0b3J5GAIgASgJIuIECgdSZXF1ZXN0EhAKCHNlcXVlbmNlGAEgASgEEgoKAmlkGAIgASgMEhIKCnNhdmVkX29ubHkYAyABKAgSEgoKdGltZW91dF9tcxgEIAEoDRIUCgxpZF9pc19yYW5kb20YDiABKAgSGgoNc2VudF9hZnRlcl9tcxgPIAEoBEgBiAEBEg8KB2F0dGVtcHQYECABKAwSIQoEcmVhZBgFIAEoCzIRLmxvY2tzdGVwLnYxLlJlYWRIABIlCgZ1cGRhdGUYBiABKAsyEy5sb2Nrc3RlcC52MS5VcGRhdGVIABIhCgRjYWxsGAcgASgLMhEubG9ja3N0ZXAudjEuQ2FsbEgAEiUKBmRlcGxveRgIIAEoCzITLmxvY2tzdGVwLnYxLkRlcGxveUgAEjAKDGxpc3RfbW9kdWxlcxgJIAEoCzIYLmxvY2tzdGVwLnYxLkxpc3RNb2R1bGVzSAASJgoHbG9va191cBgKIAEoCzITLmxvY2tzdGVwLnYxLkxvb2tVcEgAEioKCXJvbGxfYmFjaxgLIAEoCzIVLmxvY2tzdGVwLnYxLlJvbGxCYWNrSAASLwoHZGlzYWJsZRgMIAEoCzIcLmxvY2tzdGVwLnYxLlByb2NlZHVyZVN3aXRjaEgAEi4KBmVuYWJsZRgNIAEoCzIcLmxvY2tzdGVwLnYxLlByb2NlZHVyZVN3aXRjaEgAEjQKDmltcG9ydF9yZWNlaXB0GBEgASgLMhoubG9ja3N0ZXAudjEuSW1wb3J0UmVjZWlwdEgAQgsKCW9wZXJhdGlvbkIQCg5fc2VudF9hZnRlcl9tcyKYAQoEUmVhZBIMCgRrZXlzGAEgAygMEhAKCHByZWZpeGVzGAIgAygMEiIKBnJhbmdlcxgDIAMoCzISLmxvY2tzdGVwLnYxLlJhbmdlEhcKCm1heF9hZ2VfbXMYBCABKA1IAIgBARIWCgltaW5fZXBvY2gYBSABKARIAYgBAUINCgtfbWF4X2FnZV9tc0IMCgpfbWluX2Vwb2NoIlUKBVJhbmdlEg4KBnByZWZpeBgBIAEoDBINCgVsaW1pdBgCIAEoDRINCgVhZnRlchgDIAEoDBIPCgdyZXZlcnNlGAQgASgIEg0KBXdyaXRlGAUgASgIIlYKBlVwZGF0ZRIiCgZjaGVja3MYASADKAsyEi5sb2Nrc3RlcC52MS5DaGVjaxIoCgltdXRhdGlvbnMYAiADKAsyFS5sb2Nrc3RlcC52MS5NdXRhdGlvbiJsCgVDaGVjaxILCgNrZXkYASABKAwSEAoGZXhpc3RzGAIgASgISAASEAoGZXF1YWxzGAMgASgMSAASEgoIYXRfbGVhc3QYBCABKBJIABIRCgdhdF9tb3N0GAUgASgSSABCCwoJY29uZGl0aW9uInwKCE11dGF0aW9uEgsKA2tleRgBIAEoDBINCgNwdXQYAiABKAxIABIQCgZkZWxldGUYAyABKAhIABINCgNhZGQYBCABKBJIABIRCgdkZXBvc2l0GAUgASgSSAASFgoMZGVsZXRlX2ZpcnN0GAYgASgNSABCCAoGY2hhbmdlIr0BCgRDYWxsEhEKCXByb2NlZHVyZRgBIAEoCRIMCgRhcmdzGAIgAygMEg0KBXJlYWRzGAMgAygMEg4KBndyaXRlcxgEIAMoDBIVCg1yZWFkX3ByZWZpeGVzGAUgAygMEhYKDndyaXRlX3ByZWZpeGVzGAYgAygMEhAKCGRpc2NvdmVyGAcgASgIEhAKCGRlcG9zaXRzGAggAygMEiIKBnJhbmdlcxgJIAMoCzISLmxvY2tzdGVwLnYxLlJhbmdlIjUKBkRlcGxveRIMCgRuYW1lGAEgASgJEgwKBGNvZGUYAiABKAwSDwoHdmVyc2lvbhgDIAEoDSI1CghSb2xsQmFjaxIMCgRuYW1lGAEgASgJEgoKAnRvGAIgASgNEg8KB3ZlcnNpb24YAyABKA0iNQoPUHJvY2VkdXJlU3dpdGNoEhEKCXByb2NlZHVyZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgNIg0KC0xpc3RNb2R1bGVzIggKBkxvb2tVcCIgCg1JbXBvcnRSZWNlaXB0Eg8KB3JlY2VpcHQYASABKAwiKAoIUG9zaXRpb24SDQoFZXBvY2gYASABKAQSDQoFaW5kZXgYAiABKA0iigMKBkFuc3dlchIQCghzZXF1ZW5jZRgBIAEoBBIjCgZzdGF0dXMYAiABKA4yEy5sb2Nrc3RlcC52MS5TdGF0dXMSJwoIcG9zaXRpb24YAyABKAsyFS5sb2Nrc3RlcC52MS5Qb3NpdGlvbhIjCgZyZWFzb24YBCABKAsyEy5sb2Nrc3RlcC52MS5SZWFzb24SDgoGcmVzdWx0GAUgASgMEh4KBHJvd3MYBiADKAsyEC5sb2Nrc3RlcC52MS5Sb3cSJAoHbW9kdWxlcxgHIAMoCzITLmxvY2tzdGVwLnYxLk1vZHVsZRIiCgVmb3VuZBgIIAEoCzITLmxvY2tzdGVwLnYxLkFuc3dlchIYCgtsZWFkZXJfem9uZRgJIAEoDUgAiAEBEhMKC2xvZ190aW1lX21zGAogASgEEg8KB2hpc3RvcnkYCyABKAkSEwoGYWdlX21zGAwgASgNSAGIAQESEQoJc2xvd19kb3duGA8gASgIQg4KDF9sZWFkZXJfem9uZUIJCgdfYWdlX21zIngKBlJlYXNvbhIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSEQoJcmV0cnlhYmxlGAMgASgIEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNEhYKCXBhcnRpdGlvbhgFIAEoDUgAiAEBQgwKCl9wYXJ0aXRpb24iIQoDUm93EgsKA2tleRgBIAEoDBINCgV2YWx1ZRgCIAEoDCLEAQoGTW9kdWxlEgwKBG5hbWUYASABKAkSDwoHdmVyc2lvbhgCIAEoDRIOCgZkaWdlc3QYAyABKAkSJwoIZGVwbG95ZWQYBCABKAsyFS5sb2Nrc3RlcC52MS5Qb3NpdGlvbhISCgpzaXplX2J5dGVzGAUgASgNEg4KBm9yaWdpbhgGIAEoDRIQCghkaXNhYmxlZBgHIAMoCRIsCgpyZXN0b3JhYmxlGAggAygLMhgubG9ja3N0ZXAudjEuRWFybGllckNvZGUiQgoLRWFybGllckNvZGUSDwoHdmVyc2lvbhgBIAEoDRIOCgZkaWdlc3QYAiABKAkSEgoKc2l6ZV9ieXRlcxgDIAEoDSIRCg9EZXNjcmliZVJlcXVlc3Qi/gEKB0NsdXN0ZXISCgoCaWQYASABKAkSEgoKcGFydGl0aW9ucxgCIAEoDRINCgVsYW5lcxgDIAEoDRIgCgVub2RlcxgEIAMoCzIRLmxvY2tzdGVwLnYxLk5vZGUSFQoNcmVxdWVzdF90dGxfcxgFIAEoDRITCgtsb2dfdGltZV9tcxgGIAEoBBITCgtzbG90X293bmVycxgHIAMoDRIVCg1zaGFwZV92ZXJzaW9uGAggASgNEhAKCGlkZW50aXR5GAkgASgJEg8KB2hpc3RvcnkYCiABKAkSEAoIZm91bmRpbmcYCyABKAkSFQoNYm91bmRlZF9yZWFkcxgMIAEoCCJ3CgROb2RlEgwKBG5hbWUYASABKAkSDwoHYWRkcmVzcxgCIAEoCRIOCgRsYW5lGAMgASgNSAASEwoJcGFydGl0aW9uGAQgASgNSAASDAoEem9uZRgFIAEoDRIUCgxyZXBsYWNlbWVudHMYBiABKA1CBwoFZ3JvdXAiOAoNU3RhdHVzUmVxdWVzdBIRCgl0aW1lX29ubHkYASABKAgSFAoMd2l0aF9oaXN0b3J5GAIgASgIIpoHCgpOb2RlU3RhdHVzEh8KBG5vZGUYASABKAsyES5sb2Nrc3RlcC52MS5Ob2RlEgsKA3BpZBgCIAEoDRIPCgdzZXJ2aW5nGAMgASgIEhMKC2xhbmVfbGVhZGVyGAQgASgIEhQKDGVwb2NoX2xlYWRlchgFIAEoCBINCgVlcG9jaBgGIAEoBBIVCg1kdXJhYmxlX2Vwb2NoGAcgASgEEhMKC2NwdV9zZWNvbmRzGAggASgBEhYKDnJlc2lkZW50X2J5dGVzGAkgASgEEg0KBW5vdGVzGAogAygJEjcKCGNvdW50ZXJzGAsgAygLMiUubG9ja3N0ZXAudjEuTm9kZVN0YXR1cy5Db3VudGVyc0VudHJ5EhIKCmxhbmVfdm90ZXIYDCABKAgSEwoLZXBvY2hfdm90ZXIYDSABKAgSEgoKbGFnX2Vwb2NocxgOIAEoBBIfCgRsb2FkGA8gASgLMhEubG9ja3N0ZXAudjEuTG9hZBIqCgxidXNpZXN0X2tleXMYECADKAsyFC5sb2Nrc3RlcC52MS5CdXN5S2V5EhQKDHJlcGxhY2VtZW50cxgRIAEoBBIsCgtzdGFnZV90aW1lcxgSIAEoCzIXLmxvY2tzdGVwLnYxLlN0YWdlVGltZXMSMQoOY29udGVuZGVkX3NldHMYEyADKAsyGS5sb2Nrc3RlcC52MS5Db250ZW5kZWRTZXQSEwoLbG9nX3RpbWVfbXMYFCABKAQSDgoGdGlja2V0GBkgASgGEg0KBWJ1aWxkGB4gASgJEg4KBmZvcm1hdBgfIAEoDRIVCg1uZXdlc3RfZm9ybWF0GCAgASgNEhwKFG9sZGVzdF9zdG9yZWRfZm9ybWF0GCEgASgNEhUKDXNoYXBlX3ZlcnNpb24YIiABKA0SJgoHaGlzdG9yeRgoIAMoCzIVLmxvY2tzdGVwLnYxLlBhc3RMb2FkEiQKBW1vdmVzGCkgAygLMhUubG9ja3N0ZXAudjEuU2xvdE1vdmUSLQoScmV0aXJlZF9yZWdpc3RyYXJzGDIgAygLMhEubG9ja3N0ZXAudjEuTm9kZRIoCg1qb2luaW5nX25vZGVzGDMgAygLMhEubG9ja3N0ZXAudjEuTm9kZRIQCghmb3VuZGluZxg0IAEoCRIMCgRtYXJrGDUgASgJGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASJFCgpTdGFnZVRpbWVzEg4KBnN0YWdlcxgBIAMoCRInCgZncm91cHMYAiADKAsyFy5sb2Nrc3RlcC52MS5TdGFnZUdyb3VwIj8KClN0YWdlR3JvdXASEAoIdXBfdG9fdXMYASABKAQSDQoFY291bnQYAiABKAQSEAoIc3RhZ2VfdXMYAyADKAQigQIKBExvYWQSEgoKYnVzeV9zaGFyZRgBIAEoARIRCgljcHVfY29yZXMYAiABKAESEwoLbG9nX3N5bmNfbXMYAyABKAESNAoKcGVyX3NlY29uZBgEIAMoCzIgLmxvY2tzdGVwLnYxLkxvYWQuUGVyU2Vjb25kRW50cnkSJQoFd2FpdHMYBSADKAsyFi5sb2Nrc3RlcC52MS5XYWl0UmFuZ2USLgoKcHJvY2VkdXJlcxgGIAMoCzIaLmxvY2tzdGVwLnYxLlByb2NlZHVyZUxvYWQaMAoOUGVyU2Vjb25kRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgBOgI4ASJmCg1Qcm9jZWR1cmVMb2FkEgwKBG5hbWUYASABKAkSEQoJY29tbWl0dGVkGAIgASgNEg8KB2Fib3J0ZWQYAyABKA0SDwoHcmVmdXNlZBgEIAEoDRISCgpzdGFsZV9ydW5zGAUgASgNIjsKCFBhc3RMb2FkEg4KBmFnZV9tcxgBIAEoBBIfCgRsb2FkGAIgASgLMhEubG9ja3N0ZXAudjEuTG9hZCJICghTbG90TW92ZRIOCgZzb3VyY2UYASABKA0SDgoGdGFyZ2V0GAIgASgNEg0KBXNsb3RzGAMgASgNEg0KBXBoYXNlGAQgASgJIj4KCVdhaXRSYW5nZRIQCghhYm92ZV9tcxgBIAEoDRIQCgh1cF90b19tcxgCIAEoDRINCgVjb3VudBgDIAEoBCIxCgdCdXN5S2V5EgsKA2tleRgBIAEoDBIZChF3cml0ZXNfcGVyX3NlY29uZBgCIAEoDSJ2CgxDb250ZW5kZWRTZXQSEwoLYnVzaWVzdF90YWcYASABKAwSDAoEdGFncxgCIAEoDRIMCgRob3N0GAMgASgNEhkKEXdyaXRlc19wZXJfc2Vjb25kGAQgASgNEhoKEmJyaWRnZXNfcGVyX3NlY29uZBgFIAEoDSI0CgtIYXNoUmVxdWVzdBINCgVlcG9jaBgBIAEoBBIWCg5zY3J1YmJlZF9zaW5jZRgCIAEoBCJcCgRIYXNoEhEKCXBhcnRpdGlvbhgBIAEoDRINCgVlcG9jaBgCIAEoBBIMCgRoYXNoGAMgASgJEhYKCXJvd3NfaGFzaBgEIAEoCUgAiAEBQgwKCl9yb3dzX2hhc2gqbAoGU3RhdHVzEhIKDlNUQVRVU19VTktOT1dOEAASEAoMU1RBVFVTX1NBVkVEEAESFAoQU1RBVFVTX0NPTU1JVFRFRBACEhIKDlNUQVRVU19BQk9SVEVEEAMSEgoOU1RBVFVTX1JFRlVTRUQQBDK3AgoITG9ja3N0ZXASNAoHRXhlY3V0ZRIULmxvY2tzdGVwLnYxLlJlcXVlc3QaEy5sb2Nrc3RlcC52MS5BbnN3ZXISOwoIUGlwZWxpbmUSFS5sb2Nrc3RlcC52MS5SZXF1ZXN0cxoULmxvY2tzdGVwLnYxLkFuc3dlcnMoATABEj4KCERlc2NyaWJlEhwubG9ja3N0ZXAudjEuRGVzY3JpYmVSZXF1ZXN0GhQubG9ja3N0ZXAudjEuQ2x1c3RlchJACglHZXRTdGF0dXMSGi5sb2Nrc3RlcC52MS5TdGF0dXNSZXF1ZXN0GhcubG9ja3N0ZXAudjEuTm9kZVN0YXR1cxI2CgdHZXRIYXNoEhgubG9ja3N0ZXAudjEuSGFzaFJlcXVlc3QaES5sb2Nrc3RlcC52MS5IYXNoYgZwcm90bzM",
-  );
+export const file_lockstep_v1_lockstep: GenFile = /*@__PURE__*/
+  fileDesc("Chpsb2Nrc3RlcC92MS9sb2Nrc3RlcC5wcm90bxILbG9ja3N0ZXAudjEiMgoIUmVxdWVzdHMSJgoIcmVxdWVzdHMYASADKAsyFC5sb2Nrc3RlcC52MS5SZXF1ZXN0IkAKB0Fuc3dlcnMSJAoHYW5zd2VycxgBIAMoCzITLmxvY2tzdGVwLnYxLkFuc3dlchIPCgdoaXN0b3J5GAIgASgJIuIECgdSZXF1ZXN0EhAKCHNlcXVlbmNlGAEgASgEEgoKAmlkGAIgASgMEhIKCnNhdmVkX29ubHkYAyABKAgSEgoKdGltZW91dF9tcxgEIAEoDRIUCgxpZF9pc19yYW5kb20YDiABKAgSGgoNc2VudF9hZnRlcl9tcxgPIAEoBEgBiAEBEg8KB2F0dGVtcHQYECABKAwSIQoEcmVhZBgFIAEoCzIRLmxvY2tzdGVwLnYxLlJlYWRIABIlCgZ1cGRhdGUYBiABKAsyEy5sb2Nrc3RlcC52MS5VcGRhdGVIABIhCgRjYWxsGAcgASgLMhEubG9ja3N0ZXAudjEuQ2FsbEgAEiUKBmRlcGxveRgIIAEoCzITLmxvY2tzdGVwLnYxLkRlcGxveUgAEjAKDGxpc3RfbW9kdWxlcxgJIAEoCzIYLmxvY2tzdGVwLnYxLkxpc3RNb2R1bGVzSAASJgoHbG9va191cBgKIAEoCzITLmxvY2tzdGVwLnYxLkxvb2tVcEgAEioKCXJvbGxfYmFjaxgLIAEoCzIVLmxvY2tzdGVwLnYxLlJvbGxCYWNrSAASLwoHZGlzYWJsZRgMIAEoCzIcLmxvY2tzdGVwLnYxLlByb2NlZHVyZVN3aXRjaEgAEi4KBmVuYWJsZRgNIAEoCzIcLmxvY2tzdGVwLnYxLlByb2NlZHVyZVN3aXRjaEgAEjQKDmltcG9ydF9yZWNlaXB0GBEgASgLMhoubG9ja3N0ZXAudjEuSW1wb3J0UmVjZWlwdEgAQgsKCW9wZXJhdGlvbkIQCg5fc2VudF9hZnRlcl9tcyKYAQoEUmVhZBIMCgRrZXlzGAEgAygMEhAKCHByZWZpeGVzGAIgAygMEiIKBnJhbmdlcxgDIAMoCzISLmxvY2tzdGVwLnYxLlJhbmdlEhcKCm1heF9hZ2VfbXMYBCABKA1IAIgBARIWCgltaW5fZXBvY2gYBSABKARIAYgBAUINCgtfbWF4X2FnZV9tc0IMCgpfbWluX2Vwb2NoIlUKBVJhbmdlEg4KBnByZWZpeBgBIAEoDBINCgVsaW1pdBgCIAEoDRINCgVhZnRlchgDIAEoDBIPCgdyZXZlcnNlGAQgASgIEg0KBXdyaXRlGAUgASgIIlYKBlVwZGF0ZRIiCgZjaGVja3MYASADKAsyEi5sb2Nrc3RlcC52MS5DaGVjaxIoCgltdXRhdGlvbnMYAiADKAsyFS5sb2Nrc3RlcC52MS5NdXRhdGlvbiJsCgVDaGVjaxILCgNrZXkYASABKAwSEAoGZXhpc3RzGAIgASgISAASEAoGZXF1YWxzGAMgASgMSAASEgoIYXRfbGVhc3QYBCABKBJIABIRCgdhdF9tb3N0GAUgASgSSABCCwoJY29uZGl0aW9uInwKCE11dGF0aW9uEgsKA2tleRgBIAEoDBINCgNwdXQYAiABKAxIABIQCgZkZWxldGUYAyABKAhIABINCgNhZGQYBCABKBJIABIRCgdkZXBvc2l0GAUgASgSSAASFgoMZGVsZXRlX2ZpcnN0GAYgASgNSABCCAoGY2hhbmdlIr0BCgRDYWxsEhEKCXByb2NlZHVyZRgBIAEoCRIMCgRhcmdzGAIgAygMEg0KBXJlYWRzGAMgAygMEg4KBndyaXRlcxgEIAMoDBIVCg1yZWFkX3ByZWZpeGVzGAUgAygMEhYKDndyaXRlX3ByZWZpeGVzGAYgAygMEhAKCGRpc2NvdmVyGAcgASgIEhAKCGRlcG9zaXRzGAggAygMEiIKBnJhbmdlcxgJIAMoCzISLmxvY2tzdGVwLnYxLlJhbmdlIjUKBkRlcGxveRIMCgRuYW1lGAEgASgJEgwKBGNvZGUYAiABKAwSDwoHdmVyc2lvbhgDIAEoDSI1CghSb2xsQmFjaxIMCgRuYW1lGAEgASgJEgoKAnRvGAIgASgNEg8KB3ZlcnNpb24YAyABKA0iNQoPUHJvY2VkdXJlU3dpdGNoEhEKCXByb2NlZHVyZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgNIg0KC0xpc3RNb2R1bGVzIggKBkxvb2tVcCIgCg1JbXBvcnRSZWNlaXB0Eg8KB3JlY2VpcHQYASABKAwiKAoIUG9zaXRpb24SDQoFZXBvY2gYASABKAQSDQoFaW5kZXgYAiABKA0iigMKBkFuc3dlchIQCghzZXF1ZW5jZRgBIAEoBBIjCgZzdGF0dXMYAiABKA4yEy5sb2Nrc3RlcC52MS5TdGF0dXMSJwoIcG9zaXRpb24YAyABKAsyFS5sb2Nrc3RlcC52MS5Qb3NpdGlvbhIjCgZyZWFzb24YBCABKAsyEy5sb2Nrc3RlcC52MS5SZWFzb24SDgoGcmVzdWx0GAUgASgMEh4KBHJvd3MYBiADKAsyEC5sb2Nrc3RlcC52MS5Sb3cSJAoHbW9kdWxlcxgHIAMoCzITLmxvY2tzdGVwLnYxLk1vZHVsZRIiCgVmb3VuZBgIIAEoCzITLmxvY2tzdGVwLnYxLkFuc3dlchIYCgtsZWFkZXJfem9uZRgJIAEoDUgAiAEBEhMKC2xvZ190aW1lX21zGAogASgEEg8KB2hpc3RvcnkYCyABKAkSEwoGYWdlX21zGAwgASgNSAGIAQESEQoJc2xvd19kb3duGA8gASgIQg4KDF9sZWFkZXJfem9uZUIJCgdfYWdlX21zIngKBlJlYXNvbhIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSEQoJcmV0cnlhYmxlGAMgASgIEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNEhYKCXBhcnRpdGlvbhgFIAEoDUgAiAEBQgwKCl9wYXJ0aXRpb24iIQoDUm93EgsKA2tleRgBIAEoDBINCgV2YWx1ZRgCIAEoDCLEAQoGTW9kdWxlEgwKBG5hbWUYASABKAkSDwoHdmVyc2lvbhgCIAEoDRIOCgZkaWdlc3QYAyABKAkSJwoIZGVwbG95ZWQYBCABKAsyFS5sb2Nrc3RlcC52MS5Qb3NpdGlvbhISCgpzaXplX2J5dGVzGAUgASgNEg4KBm9yaWdpbhgGIAEoDRIQCghkaXNhYmxlZBgHIAMoCRIsCgpyZXN0b3JhYmxlGAggAygLMhgubG9ja3N0ZXAudjEuRWFybGllckNvZGUiQgoLRWFybGllckNvZGUSDwoHdmVyc2lvbhgBIAEoDRIOCgZkaWdlc3QYAiABKAkSEgoKc2l6ZV9ieXRlcxgDIAEoDSIRCg9EZXNjcmliZVJlcXVlc3Qi/gEKB0NsdXN0ZXISCgoCaWQYASABKAkSEgoKcGFydGl0aW9ucxgCIAEoDRINCgVsYW5lcxgDIAEoDRIgCgVub2RlcxgEIAMoCzIRLmxvY2tzdGVwLnYxLk5vZGUSFQoNcmVxdWVzdF90dGxfcxgFIAEoDRITCgtsb2dfdGltZV9tcxgGIAEoBBITCgtzbG90X293bmVycxgHIAMoDRIVCg1zaGFwZV92ZXJzaW9uGAggASgNEhAKCGlkZW50aXR5GAkgASgJEg8KB2hpc3RvcnkYCiABKAkSEAoIZm91bmRpbmcYCyABKAkSFQoNYm91bmRlZF9yZWFkcxgMIAEoCCJ3CgROb2RlEgwKBG5hbWUYASABKAkSDwoHYWRkcmVzcxgCIAEoCRIOCgRsYW5lGAMgASgNSAASEwoJcGFydGl0aW9uGAQgASgNSAASDAoEem9uZRgFIAEoDRIUCgxyZXBsYWNlbWVudHMYBiABKA1CBwoFZ3JvdXAiOAoNU3RhdHVzUmVxdWVzdBIRCgl0aW1lX29ubHkYASABKAgSFAoMd2l0aF9oaXN0b3J5GAIgASgIIpoHCgpOb2RlU3RhdHVzEh8KBG5vZGUYASABKAsyES5sb2Nrc3RlcC52MS5Ob2RlEgsKA3BpZBgCIAEoDRIPCgdzZXJ2aW5nGAMgASgIEhMKC2xhbmVfbGVhZGVyGAQgASgIEhQKDGVwb2NoX2xlYWRlchgFIAEoCBINCgVlcG9jaBgGIAEoBBIVCg1kdXJhYmxlX2Vwb2NoGAcgASgEEhMKC2NwdV9zZWNvbmRzGAggASgBEhYKDnJlc2lkZW50X2J5dGVzGAkgASgEEg0KBW5vdGVzGAogAygJEjcKCGNvdW50ZXJzGAsgAygLMiUubG9ja3N0ZXAudjEuTm9kZVN0YXR1cy5Db3VudGVyc0VudHJ5EhIKCmxhbmVfdm90ZXIYDCABKAgSEwoLZXBvY2hfdm90ZXIYDSABKAgSEgoKbGFnX2Vwb2NocxgOIAEoBBIfCgRsb2FkGA8gASgLMhEubG9ja3N0ZXAudjEuTG9hZBIqCgxidXNpZXN0X2tleXMYECADKAsyFC5sb2Nrc3RlcC52MS5CdXN5S2V5EhQKDHJlcGxhY2VtZW50cxgRIAEoBBIsCgtzdGFnZV90aW1lcxgSIAEoCzIXLmxvY2tzdGVwLnYxLlN0YWdlVGltZXMSMQoOY29udGVuZGVkX3NldHMYEyADKAsyGS5sb2Nrc3RlcC52MS5Db250ZW5kZWRTZXQSEwoLbG9nX3RpbWVfbXMYFCABKAQSDgoGdGlja2V0GBkgASgGEg0KBWJ1aWxkGB4gASgJEg4KBmZvcm1hdBgfIAEoDRIVCg1uZXdlc3RfZm9ybWF0GCAgASgNEhwKFG9sZGVzdF9zdG9yZWRfZm9ybWF0GCEgASgNEhUKDXNoYXBlX3ZlcnNpb24YIiABKA0SJgoHaGlzdG9yeRgoIAMoCzIVLmxvY2tzdGVwLnYxLlBhc3RMb2FkEiQKBW1vdmVzGCkgAygLMhUubG9ja3N0ZXAudjEuU2xvdE1vdmUSLQoScmV0aXJlZF9yZWdpc3RyYXJzGDIgAygLMhEubG9ja3N0ZXAudjEuTm9kZRIoCg1qb2luaW5nX25vZGVzGDMgAygLMhEubG9ja3N0ZXAudjEuTm9kZRIQCghmb3VuZGluZxg0IAEoCRIMCgRtYXJrGDUgASgJGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASJFCgpTdGFnZVRpbWVzEg4KBnN0YWdlcxgBIAMoCRInCgZncm91cHMYAiADKAsyFy5sb2Nrc3RlcC52MS5TdGFnZUdyb3VwIj8KClN0YWdlR3JvdXASEAoIdXBfdG9fdXMYASABKAQSDQoFY291bnQYAiABKAQSEAoIc3RhZ2VfdXMYAyADKAQigQIKBExvYWQSEgoKYnVzeV9zaGFyZRgBIAEoARIRCgljcHVfY29yZXMYAiABKAESEwoLbG9nX3N5bmNfbXMYAyABKAESNAoKcGVyX3NlY29uZBgEIAMoCzIgLmxvY2tzdGVwLnYxLkxvYWQuUGVyU2Vjb25kRW50cnkSJQoFd2FpdHMYBSADKAsyFi5sb2Nrc3RlcC52MS5XYWl0UmFuZ2USLgoKcHJvY2VkdXJlcxgGIAMoCzIaLmxvY2tzdGVwLnYxLlByb2NlZHVyZUxvYWQaMAoOUGVyU2Vjb25kRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgBOgI4ASJmCg1Qcm9jZWR1cmVMb2FkEgwKBG5hbWUYASABKAkSEQoJY29tbWl0dGVkGAIgASgNEg8KB2Fib3J0ZWQYAyABKA0SDwoHcmVmdXNlZBgEIAEoDRISCgpzdGFsZV9ydW5zGAUgASgNIjsKCFBhc3RMb2FkEg4KBmFnZV9tcxgBIAEoBBIfCgRsb2FkGAIgASgLMhEubG9ja3N0ZXAudjEuTG9hZCJICghTbG90TW92ZRIOCgZzb3VyY2UYASABKA0SDgoGdGFyZ2V0GAIgASgNEg0KBXNsb3RzGAMgASgNEg0KBXBoYXNlGAQgASgJIj4KCVdhaXRSYW5nZRIQCghhYm92ZV9tcxgBIAEoDRIQCgh1cF90b19tcxgCIAEoDRINCgVjb3VudBgDIAEoBCIxCgdCdXN5S2V5EgsKA2tleRgBIAEoDBIZChF3cml0ZXNfcGVyX3NlY29uZBgCIAEoDSJ2CgxDb250ZW5kZWRTZXQSEwoLYnVzaWVzdF90YWcYASABKAwSDAoEdGFncxgCIAEoDRIMCgRob3N0GAMgASgNEhkKEXdyaXRlc19wZXJfc2Vjb25kGAQgASgNEhoKEmJyaWRnZXNfcGVyX3NlY29uZBgFIAEoDSI0CgtIYXNoUmVxdWVzdBINCgVlcG9jaBgBIAEoBBIWCg5zY3J1YmJlZF9zaW5jZRgCIAEoBCJcCgRIYXNoEhEKCXBhcnRpdGlvbhgBIAEoDRINCgVlcG9jaBgCIAEoBBIMCgRoYXNoGAMgASgJEhYKCXJvd3NfaGFzaBgEIAEoCUgAiAEBQgwKCl9yb3dzX2hhc2gqbAoGU3RhdHVzEhIKDlNUQVRVU19VTktOT1dOEAASEAoMU1RBVFVTX1NBVkVEEAESFAoQU1RBVFVTX0NPTU1JVFRFRBACEhIKDlNUQVRVU19BQk9SVEVEEAMSEgoOU1RBVFVTX1JFRlVTRUQQBDK3AgoITG9ja3N0ZXASNAoHRXhlY3V0ZRIULmxvY2tzdGVwLnYxLlJlcXVlc3QaEy5sb2Nrc3RlcC52MS5BbnN3ZXISOwoIUGlwZWxpbmUSFS5sb2Nrc3RlcC52MS5SZXF1ZXN0cxoULmxvY2tzdGVwLnYxLkFuc3dlcnMoATABEj4KCERlc2NyaWJlEhwubG9ja3N0ZXAudjEuRGVzY3JpYmVSZXF1ZXN0GhQubG9ja3N0ZXAudjEuQ2x1c3RlchJACglHZXRTdGF0dXMSGi5sb2Nrc3RlcC52MS5TdGF0dXNSZXF1ZXN0GhcubG9ja3N0ZXAudjEuTm9kZVN0YXR1cxI2CgdHZXRIYXNoEhgubG9ja3N0ZXAudjEuSGFzaFJlcXVlc3QaES5sb2Nrc3RlcC52MS5IYXNoYgZwcm90bzM");
 
 /**
  * @generated from message lockstep.v1.Requests
@@ -31,8 +28,7 @@ export type Requests = Message<"lockstep.v1.Requests"> & {
  * Describes the message lockstep.v1.Requests.
  * Use `create(RequestsSchema)` to create a new message.
  */
-export const RequestsSchema: GenMessage<Requests> =
-  /*@__PURE__*/
+export const RequestsSchema: GenMessage<Requests> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 0);
 
 /**
@@ -56,8 +52,7 @@ export type Answers = Message<"lockstep.v1.Answers"> & {
  * Describes the message lockstep.v1.Answers.
  * Use `create(AnswersSchema)` to create a new message.
  */
-export const AnswersSchema: GenMessage<Answers> =
-  /*@__PURE__*/
+export const AnswersSchema: GenMessage<Answers> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 1);
 
 /**
@@ -126,86 +121,74 @@ export type Request = Message<"lockstep.v1.Request"> & {
   /**
    * @generated from oneof lockstep.v1.Request.operation
    */
-  operation:
-    | {
-        /**
-         * @generated from field: lockstep.v1.Read read = 5;
-         */
-        value: Read;
-        case: "read";
-      }
-    | {
-        /**
-         * @generated from field: lockstep.v1.Update update = 6;
-         */
-        value: Update;
-        case: "update";
-      }
-    | {
-        /**
-         * @generated from field: lockstep.v1.Call call = 7;
-         */
-        value: Call;
-        case: "call";
-      }
-    | {
-        /**
-         * @generated from field: lockstep.v1.Deploy deploy = 8;
-         */
-        value: Deploy;
-        case: "deploy";
-      }
-    | {
-        /**
-         * @generated from field: lockstep.v1.ListModules list_modules = 9;
-         */
-        value: ListModules;
-        case: "listModules";
-      }
-    | {
-        /**
-         * @generated from field: lockstep.v1.LookUp look_up = 10;
-         */
-        value: LookUp;
-        case: "lookUp";
-      }
-    | {
-        /**
-         * @generated from field: lockstep.v1.RollBack roll_back = 11;
-         */
-        value: RollBack;
-        case: "rollBack";
-      }
-    | {
-        /**
-         * @generated from field: lockstep.v1.ProcedureSwitch disable = 12;
-         */
-        value: ProcedureSwitch;
-        case: "disable";
-      }
-    | {
-        /**
-         * @generated from field: lockstep.v1.ProcedureSwitch enable = 13;
-         */
-        value: ProcedureSwitch;
-        case: "enable";
-      }
-    | {
-        /**
-         * @generated from field: lockstep.v1.ImportReceipt import_receipt = 17;
-         */
-        value: ImportReceipt;
-        case: "importReceipt";
-      }
-    | { case: undefined; value?: undefined };
+  operation: {
+    /**
+     * @generated from field: lockstep.v1.Read read = 5;
+     */
+    value: Read;
+    case: "read";
+  } | {
+    /**
+     * @generated from field: lockstep.v1.Update update = 6;
+     */
+    value: Update;
+    case: "update";
+  } | {
+    /**
+     * @generated from field: lockstep.v1.Call call = 7;
+     */
+    value: Call;
+    case: "call";
+  } | {
+    /**
+     * @generated from field: lockstep.v1.Deploy deploy = 8;
+     */
+    value: Deploy;
+    case: "deploy";
+  } | {
+    /**
+     * @generated from field: lockstep.v1.ListModules list_modules = 9;
+     */
+    value: ListModules;
+    case: "listModules";
+  } | {
+    /**
+     * @generated from field: lockstep.v1.LookUp look_up = 10;
+     */
+    value: LookUp;
+    case: "lookUp";
+  } | {
+    /**
+     * @generated from field: lockstep.v1.RollBack roll_back = 11;
+     */
+    value: RollBack;
+    case: "rollBack";
+  } | {
+    /**
+     * @generated from field: lockstep.v1.ProcedureSwitch disable = 12;
+     */
+    value: ProcedureSwitch;
+    case: "disable";
+  } | {
+    /**
+     * @generated from field: lockstep.v1.ProcedureSwitch enable = 13;
+     */
+    value: ProcedureSwitch;
+    case: "enable";
+  } | {
+    /**
+     * @generated from field: lockstep.v1.ImportReceipt import_receipt = 17;
+     */
+    value: ImportReceipt;
+    case: "importReceipt";
+  } | { case: undefined; value?: undefined };
 };
 
 /**
  * Describes the message lockstep.v1.Request.
  * Use `create(RequestSchema)` to create a new message.
  */
-export const RequestSchema: GenMessage<Request> =
-  /*@__PURE__*/
+export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 2);
 
 /**
@@ -250,7 +233,8 @@ export type Read = Message<"lockstep.v1.Read"> & {
  * Describes the message lockstep.v1.Read.
  * Use `create(ReadSchema)` to create a new message.
  */
-export const ReadSchema: GenMessage<Read> = /*@__PURE__*/ messageDesc(file_lockstep_v1_lockstep, 3);
+export const ReadSchema: GenMessage<Read> = /*@__PURE__*/
+  messageDesc(file_lockstep_v1_lockstep, 3);
 
 /**
  * One page of the rows under a prefix. It costs the same however many rows the prefix has.
@@ -299,8 +283,7 @@ export type Range = Message<"lockstep.v1.Range"> & {
  * Describes the message lockstep.v1.Range.
  * Use `create(RangeSchema)` to create a new message.
  */
-export const RangeSchema: GenMessage<Range> =
-  /*@__PURE__*/
+export const RangeSchema: GenMessage<Range> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 4);
 
 /**
@@ -324,8 +307,7 @@ export type Update = Message<"lockstep.v1.Update"> & {
  * Describes the message lockstep.v1.Update.
  * Use `create(UpdateSchema)` to create a new message.
  */
-export const UpdateSchema: GenMessage<Update> =
-  /*@__PURE__*/
+export const UpdateSchema: GenMessage<Update> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 5);
 
 /**
@@ -342,44 +324,38 @@ export type Check = Message<"lockstep.v1.Check"> & {
   /**
    * @generated from oneof lockstep.v1.Check.condition
    */
-  condition:
-    | {
-        /**
-         * @generated from field: bool exists = 2;
-         */
-        value: boolean;
-        case: "exists";
-      }
-    | {
-        /**
-         * @generated from field: bytes equals = 3;
-         */
-        value: Uint8Array;
-        case: "equals";
-      }
-    | {
-        /**
-         * @generated from field: sint64 at_least = 4;
-         */
-        value: bigint;
-        case: "atLeast";
-      }
-    | {
-        /**
-         * @generated from field: sint64 at_most = 5;
-         */
-        value: bigint;
-        case: "atMost";
-      }
-    | { case: undefined; value?: undefined };
+  condition: {
+    /**
+     * @generated from field: bool exists = 2;
+     */
+    value: boolean;
+    case: "exists";
+  } | {
+    /**
+     * @generated from field: bytes equals = 3;
+     */
+    value: Uint8Array;
+    case: "equals";
+  } | {
+    /**
+     * @generated from field: sint64 at_least = 4;
+     */
+    value: bigint;
+    case: "atLeast";
+  } | {
+    /**
+     * @generated from field: sint64 at_most = 5;
+     */
+    value: bigint;
+    case: "atMost";
+  } | { case: undefined; value?: undefined };
 };
 
 /**
  * Describes the message lockstep.v1.Check.
  * Use `create(CheckSchema)` to create a new message.
  */
-export const CheckSchema: GenMessage<Check> =
-  /*@__PURE__*/
+export const CheckSchema: GenMessage<Check> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 6);
 
 /**
@@ -394,61 +370,54 @@ export type Mutation = Message<"lockstep.v1.Mutation"> & {
   /**
    * @generated from oneof lockstep.v1.Mutation.change
    */
-  change:
-    | {
-        /**
-         * @generated from field: bytes put = 2;
-         */
-        value: Uint8Array;
-        case: "put";
-      }
-    | {
-        /**
-         * Must be true.
-         *
-         * @generated from field: bool delete = 3;
-         */
-        value: boolean;
-        case: "delete";
-      }
-    | {
-        /**
-         * Aborts on overflow.
-         *
-         * @generated from field: sint64 add = 4;
-         */
-        value: bigint;
-        case: "add";
-      }
-    | {
-        /**
-         * Adds without reading the key, so it never aborts, and waits for no other deposit. The sum may
-         * pass 64 bits, and is kept behind a value that is not a number: "closed + 15".
-         *
-         * @generated from field: sint64 deposit = 5;
-         */
-        value: bigint;
-        case: "deposit";
-      }
-    | {
-        /**
-         * The key is a prefix with a whole {tag}. Deletes its first rows, up to this many. The answer's
-         * `result` is the number of rows so deleted, in decimal.
-         *
-         * @generated from field: uint32 delete_first = 6;
-         */
-        value: number;
-        case: "deleteFirst";
-      }
-    | { case: undefined; value?: undefined };
+  change: {
+    /**
+     * @generated from field: bytes put = 2;
+     */
+    value: Uint8Array;
+    case: "put";
+  } | {
+    /**
+     * Must be true.
+     *
+     * @generated from field: bool delete = 3;
+     */
+    value: boolean;
+    case: "delete";
+  } | {
+    /**
+     * Aborts on overflow.
+     *
+     * @generated from field: sint64 add = 4;
+     */
+    value: bigint;
+    case: "add";
+  } | {
+    /**
+     * Adds without reading the key, so it never aborts, and waits for no other deposit. The sum may
+     * pass 64 bits, and is kept behind a value that is not a number: "closed + 15".
+     *
+     * @generated from field: sint64 deposit = 5;
+     */
+    value: bigint;
+    case: "deposit";
+  } | {
+    /**
+     * The key is a prefix with a whole {tag}. Deletes its first rows, up to this many. The answer's
+     * `result` is the number of rows so deleted, in decimal.
+     *
+     * @generated from field: uint32 delete_first = 6;
+     */
+    value: number;
+    case: "deleteFirst";
+  } | { case: undefined; value?: undefined };
 };
 
 /**
  * Describes the message lockstep.v1.Mutation.
  * Use `create(MutationSchema)` to create a new message.
  */
-export const MutationSchema: GenMessage<Mutation> =
-  /*@__PURE__*/
+export const MutationSchema: GenMessage<Mutation> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 7);
 
 /**
@@ -515,7 +484,8 @@ export type Call = Message<"lockstep.v1.Call"> & {
  * Describes the message lockstep.v1.Call.
  * Use `create(CallSchema)` to create a new message.
  */
-export const CallSchema: GenMessage<Call> = /*@__PURE__*/ messageDesc(file_lockstep_v1_lockstep, 8);
+export const CallSchema: GenMessage<Call> = /*@__PURE__*/
+  messageDesc(file_lockstep_v1_lockstep, 8);
 
 /**
  * Makes `code` the next version of a module. Deploying the current code again changes nothing.
@@ -548,8 +518,7 @@ export type Deploy = Message<"lockstep.v1.Deploy"> & {
  * Describes the message lockstep.v1.Deploy.
  * Use `create(DeploySchema)` to create a new message.
  */
-export const DeploySchema: GenMessage<Deploy> =
-  /*@__PURE__*/
+export const DeploySchema: GenMessage<Deploy> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 9);
 
 /**
@@ -584,8 +553,7 @@ export type RollBack = Message<"lockstep.v1.RollBack"> & {
  * Describes the message lockstep.v1.RollBack.
  * Use `create(RollBackSchema)` to create a new message.
  */
-export const RollBackSchema: GenMessage<RollBack> =
-  /*@__PURE__*/
+export const RollBackSchema: GenMessage<RollBack> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 10);
 
 /**
@@ -615,21 +583,20 @@ export type ProcedureSwitch = Message<"lockstep.v1.ProcedureSwitch"> & {
  * Describes the message lockstep.v1.ProcedureSwitch.
  * Use `create(ProcedureSwitchSchema)` to create a new message.
  */
-export const ProcedureSwitchSchema: GenMessage<ProcedureSwitch> =
-  /*@__PURE__*/
+export const ProcedureSwitchSchema: GenMessage<ProcedureSwitch> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 11);
 
 /**
  * @generated from message lockstep.v1.ListModules
  */
-export type ListModules = Message<"lockstep.v1.ListModules"> & {};
+export type ListModules = Message<"lockstep.v1.ListModules"> & {
+};
 
 /**
  * Describes the message lockstep.v1.ListModules.
  * Use `create(ListModulesSchema)` to create a new message.
  */
-export const ListModulesSchema: GenMessage<ListModules> =
-  /*@__PURE__*/
+export const ListModulesSchema: GenMessage<ListModules> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 12);
 
 /**
@@ -637,14 +604,14 @@ export const ListModulesSchema: GenMessage<ListModules> =
  *
  * @generated from message lockstep.v1.LookUp
  */
-export type LookUp = Message<"lockstep.v1.LookUp"> & {};
+export type LookUp = Message<"lockstep.v1.LookUp"> & {
+};
 
 /**
  * Describes the message lockstep.v1.LookUp.
  * Use `create(LookUpSchema)` to create a new message.
  */
-export const LookUpSchema: GenMessage<LookUp> =
-  /*@__PURE__*/
+export const LookUpSchema: GenMessage<LookUp> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 13);
 
 /**
@@ -666,8 +633,7 @@ export type ImportReceipt = Message<"lockstep.v1.ImportReceipt"> & {
  * Describes the message lockstep.v1.ImportReceipt.
  * Use `create(ImportReceiptSchema)` to create a new message.
  */
-export const ImportReceiptSchema: GenMessage<ImportReceipt> =
-  /*@__PURE__*/
+export const ImportReceiptSchema: GenMessage<ImportReceipt> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 14);
 
 /**
@@ -691,8 +657,7 @@ export type Position = Message<"lockstep.v1.Position"> & {
  * Describes the message lockstep.v1.Position.
  * Use `create(PositionSchema)` to create a new message.
  */
-export const PositionSchema: GenMessage<Position> =
-  /*@__PURE__*/
+export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 15);
 
 /**
@@ -795,8 +760,7 @@ export type Answer = Message<"lockstep.v1.Answer"> & {
  * Describes the message lockstep.v1.Answer.
  * Use `create(AnswerSchema)` to create a new message.
  */
-export const AnswerSchema: GenMessage<Answer> =
-  /*@__PURE__*/
+export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 16);
 
 /**
@@ -843,8 +807,7 @@ export type Reason = Message<"lockstep.v1.Reason"> & {
  * Describes the message lockstep.v1.Reason.
  * Use `create(ReasonSchema)` to create a new message.
  */
-export const ReasonSchema: GenMessage<Reason> =
-  /*@__PURE__*/
+export const ReasonSchema: GenMessage<Reason> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 17);
 
 /**
@@ -866,7 +829,8 @@ export type Row = Message<"lockstep.v1.Row"> & {
  * Describes the message lockstep.v1.Row.
  * Use `create(RowSchema)` to create a new message.
  */
-export const RowSchema: GenMessage<Row> = /*@__PURE__*/ messageDesc(file_lockstep_v1_lockstep, 18);
+export const RowSchema: GenMessage<Row> = /*@__PURE__*/
+  messageDesc(file_lockstep_v1_lockstep, 18);
 
 /**
  * @generated from message lockstep.v1.Module
@@ -926,8 +890,7 @@ export type Module = Message<"lockstep.v1.Module"> & {
  * Describes the message lockstep.v1.Module.
  * Use `create(ModuleSchema)` to create a new message.
  */
-export const ModuleSchema: GenMessage<Module> =
-  /*@__PURE__*/
+export const ModuleSchema: GenMessage<Module> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 19);
 
 /**
@@ -956,21 +919,20 @@ export type EarlierCode = Message<"lockstep.v1.EarlierCode"> & {
  * Describes the message lockstep.v1.EarlierCode.
  * Use `create(EarlierCodeSchema)` to create a new message.
  */
-export const EarlierCodeSchema: GenMessage<EarlierCode> =
-  /*@__PURE__*/
+export const EarlierCodeSchema: GenMessage<EarlierCode> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 20);
 
 /**
  * @generated from message lockstep.v1.DescribeRequest
  */
-export type DescribeRequest = Message<"lockstep.v1.DescribeRequest"> & {};
+export type DescribeRequest = Message<"lockstep.v1.DescribeRequest"> & {
+};
 
 /**
  * Describes the message lockstep.v1.DescribeRequest.
  * Use `create(DescribeRequestSchema)` to create a new message.
  */
-export const DescribeRequestSchema: GenMessage<DescribeRequest> =
-  /*@__PURE__*/
+export const DescribeRequestSchema: GenMessage<DescribeRequest> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 21);
 
 /**
@@ -1058,8 +1020,7 @@ export type Cluster = Message<"lockstep.v1.Cluster"> & {
  * Describes the message lockstep.v1.Cluster.
  * Use `create(ClusterSchema)` to create a new message.
  */
-export const ClusterSchema: GenMessage<Cluster> =
-  /*@__PURE__*/
+export const ClusterSchema: GenMessage<Cluster> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 22);
 
 /**
@@ -1083,22 +1044,19 @@ export type Node = Message<"lockstep.v1.Node"> & {
   /**
    * @generated from oneof lockstep.v1.Node.group
    */
-  group:
-    | {
-        /**
-         * @generated from field: uint32 lane = 3;
-         */
-        value: number;
-        case: "lane";
-      }
-    | {
-        /**
-         * @generated from field: uint32 partition = 4;
-         */
-        value: number;
-        case: "partition";
-      }
-    | { case: undefined; value?: undefined };
+  group: {
+    /**
+     * @generated from field: uint32 lane = 3;
+     */
+    value: number;
+    case: "lane";
+  } | {
+    /**
+     * @generated from field: uint32 partition = 4;
+     */
+    value: number;
+    case: "partition";
+  } | { case: undefined; value?: undefined };
 
   /**
    * @generated from field: uint32 zone = 5;
@@ -1117,8 +1075,7 @@ export type Node = Message<"lockstep.v1.Node"> & {
  * Describes the message lockstep.v1.Node.
  * Use `create(NodeSchema)` to create a new message.
  */
-export const NodeSchema: GenMessage<Node> =
-  /*@__PURE__*/
+export const NodeSchema: GenMessage<Node> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 23);
 
 /**
@@ -1145,8 +1102,7 @@ export type StatusRequest = Message<"lockstep.v1.StatusRequest"> & {
  * Describes the message lockstep.v1.StatusRequest.
  * Use `create(StatusRequestSchema)` to create a new message.
  */
-export const StatusRequestSchema: GenMessage<StatusRequest> =
-  /*@__PURE__*/
+export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 24);
 
 /**
@@ -1366,8 +1322,7 @@ export type NodeStatus = Message<"lockstep.v1.NodeStatus"> & {
  * Describes the message lockstep.v1.NodeStatus.
  * Use `create(NodeStatusSchema)` to create a new message.
  */
-export const NodeStatusSchema: GenMessage<NodeStatus> =
-  /*@__PURE__*/
+export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 25);
 
 /**
@@ -1395,8 +1350,7 @@ export type StageTimes = Message<"lockstep.v1.StageTimes"> & {
  * Describes the message lockstep.v1.StageTimes.
  * Use `create(StageTimesSchema)` to create a new message.
  */
-export const StageTimesSchema: GenMessage<StageTimes> =
-  /*@__PURE__*/
+export const StageTimesSchema: GenMessage<StageTimes> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 26);
 
 /**
@@ -1427,8 +1381,7 @@ export type StageGroup = Message<"lockstep.v1.StageGroup"> & {
  * Describes the message lockstep.v1.StageGroup.
  * Use `create(StageGroupSchema)` to create a new message.
  */
-export const StageGroupSchema: GenMessage<StageGroup> =
-  /*@__PURE__*/
+export const StageGroupSchema: GenMessage<StageGroup> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 27);
 
 /**
@@ -1484,8 +1437,7 @@ export type Load = Message<"lockstep.v1.Load"> & {
  * Describes the message lockstep.v1.Load.
  * Use `create(LoadSchema)` to create a new message.
  */
-export const LoadSchema: GenMessage<Load> =
-  /*@__PURE__*/
+export const LoadSchema: GenMessage<Load> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 28);
 
 /**
@@ -1528,8 +1480,7 @@ export type ProcedureLoad = Message<"lockstep.v1.ProcedureLoad"> & {
  * Describes the message lockstep.v1.ProcedureLoad.
  * Use `create(ProcedureLoadSchema)` to create a new message.
  */
-export const ProcedureLoadSchema: GenMessage<ProcedureLoad> =
-  /*@__PURE__*/
+export const ProcedureLoadSchema: GenMessage<ProcedureLoad> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 29);
 
 /**
@@ -1555,8 +1506,7 @@ export type PastLoad = Message<"lockstep.v1.PastLoad"> & {
  * Describes the message lockstep.v1.PastLoad.
  * Use `create(PastLoadSchema)` to create a new message.
  */
-export const PastLoadSchema: GenMessage<PastLoad> =
-  /*@__PURE__*/
+export const PastLoadSchema: GenMessage<PastLoad> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 30);
 
 /**
@@ -1590,8 +1540,7 @@ export type SlotMove = Message<"lockstep.v1.SlotMove"> & {
  * Describes the message lockstep.v1.SlotMove.
  * Use `create(SlotMoveSchema)` to create a new message.
  */
-export const SlotMoveSchema: GenMessage<SlotMove> =
-  /*@__PURE__*/
+export const SlotMoveSchema: GenMessage<SlotMove> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 31);
 
 /**
@@ -1618,8 +1567,7 @@ export type WaitRange = Message<"lockstep.v1.WaitRange"> & {
  * Describes the message lockstep.v1.WaitRange.
  * Use `create(WaitRangeSchema)` to create a new message.
  */
-export const WaitRangeSchema: GenMessage<WaitRange> =
-  /*@__PURE__*/
+export const WaitRangeSchema: GenMessage<WaitRange> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 32);
 
 /**
@@ -1641,8 +1589,7 @@ export type BusyKey = Message<"lockstep.v1.BusyKey"> & {
  * Describes the message lockstep.v1.BusyKey.
  * Use `create(BusyKeySchema)` to create a new message.
  */
-export const BusyKeySchema: GenMessage<BusyKey> =
-  /*@__PURE__*/
+export const BusyKeySchema: GenMessage<BusyKey> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 33);
 
 /**
@@ -1685,8 +1632,7 @@ export type ContendedSet = Message<"lockstep.v1.ContendedSet"> & {
  * Describes the message lockstep.v1.ContendedSet.
  * Use `create(ContendedSetSchema)` to create a new message.
  */
-export const ContendedSetSchema: GenMessage<ContendedSet> =
-  /*@__PURE__*/
+export const ContendedSetSchema: GenMessage<ContendedSet> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 34);
 
 /**
@@ -1714,8 +1660,7 @@ export type HashRequest = Message<"lockstep.v1.HashRequest"> & {
  * Describes the message lockstep.v1.HashRequest.
  * Use `create(HashRequestSchema)` to create a new message.
  */
-export const HashRequestSchema: GenMessage<HashRequest> =
-  /*@__PURE__*/
+export const HashRequestSchema: GenMessage<HashRequest> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 35);
 
 /**
@@ -1752,8 +1697,7 @@ export type Hash = Message<"lockstep.v1.Hash"> & {
  * Describes the message lockstep.v1.Hash.
  * Use `create(HashSchema)` to create a new message.
  */
-export const HashSchema: GenMessage<Hash> =
-  /*@__PURE__*/
+export const HashSchema: GenMessage<Hash> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 36);
 
 /**
@@ -1797,7 +1741,8 @@ export enum Status {
 /**
  * Describes the enum lockstep.v1.Status.
  */
-export const StatusSchema: GenEnum<Status> = /*@__PURE__*/ enumDesc(file_lockstep_v1_lockstep, 0);
+export const StatusSchema: GenEnum<Status> = /*@__PURE__*/
+  enumDesc(file_lockstep_v1_lockstep, 0);
 
 /**
  * @generated from service lockstep.v1.Lockstep
@@ -1812,7 +1757,7 @@ export const Lockstep: GenService<{
     methodKind: "unary";
     input: typeof RequestSchema;
     output: typeof AnswerSchema;
-  };
+  },
   /**
    * Runs many transactions on one connection. Each request gets one answer, in any order.
    *
@@ -1822,7 +1767,7 @@ export const Lockstep: GenService<{
     methodKind: "bidi_streaming";
     input: typeof RequestsSchema;
     output: typeof AnswersSchema;
-  };
+  },
   /**
    * Lists the cluster's nodes. Any node answers.
    *
@@ -1832,7 +1777,7 @@ export const Lockstep: GenService<{
     methodKind: "unary";
     input: typeof DescribeRequestSchema;
     output: typeof ClusterSchema;
-  };
+  },
   /**
    * Tells how the node that was asked is doing.
    *
@@ -1842,7 +1787,7 @@ export const Lockstep: GenService<{
     methodKind: "unary";
     input: typeof StatusRequestSchema;
     output: typeof NodeStatusSchema;
-  };
+  },
   /**
    * Gives the state hash of the replica that was asked, at a recent epoch.
    *
@@ -1852,5 +1797,7 @@ export const Lockstep: GenService<{
     methodKind: "unary";
     input: typeof HashRequestSchema;
     output: typeof HashSchema;
-  };
-}> = /*@__PURE__*/ serviceDesc(file_lockstep_v1_lockstep, 0);
+  },
+}> = /*@__PURE__*/
+  serviceDesc(file_lockstep_v1_lockstep, 0);
+

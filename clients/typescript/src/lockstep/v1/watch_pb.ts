@@ -13,12 +13,8 @@ import type { Message } from "@bufbuild/protobuf";
 /**
  * Describes the file lockstep/v1/watch.proto.
  */
-export const file_lockstep_v1_watch: GenFile =
-  /*@__PURE__*/
-  fileDesc(
-    "Chdsb2Nrc3RlcC92MS93YXRjaC5wcm90bxILbG9ja3N0ZXAudjEiPAoNV2F0Y2hSZXF1ZXN0cxIrCghyZXF1ZXN0cxgBIAMoCzIZLmxvY2tzdGVwLnYxLldhdGNoUmVxdWVzdCJICgxXYXRjaFJlcXVlc3QSCgoCaWQYASABKAQSEAoGcHJlZml4GAIgASgMSAASEAoGY2FuY2VsGAMgASgISABCCAoGYWN0aW9uIkoKDFdhdGNoVXBkYXRlcxIpCgd1cGRhdGVzGAEgAygLMhgubG9ja3N0ZXAudjEuV2F0Y2hVcGRhdGUSDwoHaGlzdG9yeRgCIAEoCSKcAQoLV2F0Y2hVcGRhdGUSCwoDaWRzGAEgAygEEg0KBWVwb2NoGAIgASgEEg0KBWZyZXNoGAMgASgIEg0KBXN0YWxlGAQgASgIEiIKBWVuZGVkGAUgASgLMhMubG9ja3N0ZXAudjEuUmVhc29uEh4KBHJvd3MYBiADKAsyEC5sb2Nrc3RlcC52MS5Sb3cSDwoHZGVsZXRlZBgHIAMoDDJNCgdXYXRjaGVzEkIKBVdhdGNoEhoubG9ja3N0ZXAudjEuV2F0Y2hSZXF1ZXN0cxoZLmxvY2tzdGVwLnYxLldhdGNoVXBkYXRlcygBMAFiBnByb3RvMw",
-    [file_lockstep_v1_lockstep],
-  );
+export const file_lockstep_v1_watch: GenFile = /*@__PURE__*/
+  fileDesc("Chdsb2Nrc3RlcC92MS93YXRjaC5wcm90bxILbG9ja3N0ZXAudjEiPAoNV2F0Y2hSZXF1ZXN0cxIrCghyZXF1ZXN0cxgBIAMoCzIZLmxvY2tzdGVwLnYxLldhdGNoUmVxdWVzdCJICgxXYXRjaFJlcXVlc3QSCgoCaWQYASABKAQSEAoGcHJlZml4GAIgASgMSAASEAoGY2FuY2VsGAMgASgISABCCAoGYWN0aW9uIkoKDFdhdGNoVXBkYXRlcxIpCgd1cGRhdGVzGAEgAygLMhgubG9ja3N0ZXAudjEuV2F0Y2hVcGRhdGUSDwoHaGlzdG9yeRgCIAEoCSKcAQoLV2F0Y2hVcGRhdGUSCwoDaWRzGAEgAygEEg0KBWVwb2NoGAIgASgEEg0KBWZyZXNoGAMgASgIEg0KBXN0YWxlGAQgASgIEiIKBWVuZGVkGAUgASgLMhMubG9ja3N0ZXAudjEuUmVhc29uEh4KBHJvd3MYBiADKAsyEC5sb2Nrc3RlcC52MS5Sb3cSDwoHZGVsZXRlZBgHIAMoDDJNCgdXYXRjaGVzEkIKBVdhdGNoEhoubG9ja3N0ZXAudjEuV2F0Y2hSZXF1ZXN0cxoZLmxvY2tzdGVwLnYxLldhdGNoVXBkYXRlcygBMAFiBnByb3RvMw", [file_lockstep_v1_lockstep]);
 
 /**
  * @generated from message lockstep.v1.WatchRequests
@@ -34,8 +30,7 @@ export type WatchRequests = Message<"lockstep.v1.WatchRequests"> & {
  * Describes the message lockstep.v1.WatchRequests.
  * Use `create(WatchRequestsSchema)` to create a new message.
  */
-export const WatchRequestsSchema: GenMessage<WatchRequests> =
-  /*@__PURE__*/
+export const WatchRequestsSchema: GenMessage<WatchRequests> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_watch, 0);
 
 /**
@@ -52,34 +47,30 @@ export type WatchRequest = Message<"lockstep.v1.WatchRequest"> & {
   /**
    * @generated from oneof lockstep.v1.WatchRequest.action
    */
-  action:
-    | {
-        /**
-         * Begins a watch. The prefix must contain a whole {tag}.
-         *
-         * @generated from field: bytes prefix = 2;
-         */
-        value: Uint8Array;
-        case: "prefix";
-      }
-    | {
-        /**
-         * Must be true. It gets no reply.
-         *
-         * @generated from field: bool cancel = 3;
-         */
-        value: boolean;
-        case: "cancel";
-      }
-    | { case: undefined; value?: undefined };
+  action: {
+    /**
+     * Begins a watch. The prefix must contain a whole {tag}.
+     *
+     * @generated from field: bytes prefix = 2;
+     */
+    value: Uint8Array;
+    case: "prefix";
+  } | {
+    /**
+     * Must be true. It gets no reply.
+     *
+     * @generated from field: bool cancel = 3;
+     */
+    value: boolean;
+    case: "cancel";
+  } | { case: undefined; value?: undefined };
 };
 
 /**
  * Describes the message lockstep.v1.WatchRequest.
  * Use `create(WatchRequestSchema)` to create a new message.
  */
-export const WatchRequestSchema: GenMessage<WatchRequest> =
-  /*@__PURE__*/
+export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_watch, 1);
 
 /**
@@ -103,8 +94,7 @@ export type WatchUpdates = Message<"lockstep.v1.WatchUpdates"> & {
  * Describes the message lockstep.v1.WatchUpdates.
  * Use `create(WatchUpdatesSchema)` to create a new message.
  */
-export const WatchUpdatesSchema: GenMessage<WatchUpdates> =
-  /*@__PURE__*/
+export const WatchUpdatesSchema: GenMessage<WatchUpdates> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_watch, 2);
 
 /**
@@ -169,8 +159,7 @@ export type WatchUpdate = Message<"lockstep.v1.WatchUpdate"> & {
  * Describes the message lockstep.v1.WatchUpdate.
  * Use `create(WatchUpdateSchema)` to create a new message.
  */
-export const WatchUpdateSchema: GenMessage<WatchUpdate> =
-  /*@__PURE__*/
+export const WatchUpdateSchema: GenMessage<WatchUpdate> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_watch, 3);
 
 /**
@@ -192,5 +181,7 @@ export const Watches: GenService<{
     methodKind: "bidi_streaming";
     input: typeof WatchRequestsSchema;
     output: typeof WatchUpdatesSchema;
-  };
-}> = /*@__PURE__*/ serviceDesc(file_lockstep_v1_watch, 0);
+  },
+}> = /*@__PURE__*/
+  serviceDesc(file_lockstep_v1_watch, 0);
+
