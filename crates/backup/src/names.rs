@@ -5,6 +5,7 @@
 //! FOUNDING-LOT.label                         a proposal for that, which is stored first
 //! progress/P                                 how far partition P's upload has got
 //! progress/P.basing                          a notice that one of its replicas is taking a base
+//! progress/P.probe                           has no contents, and is deleted at once: it shows that writes work
 //! reached/P.zone-ZONE                        a mark: the last progress of that replica, which no sibling sets back
 //! reached/P-FROM-FROM-TO-TO-WALL             a copy of a progress, from a round that has no segment
 //! reached/P-FROM-FROM-TO-TO-WALL.first       another, which only 0.3.0 and earlier stored
@@ -144,6 +145,10 @@ pub fn mark(partition: PartitionId, zone: Zone) -> String {
 
 pub fn base_notice(partition: PartitionId) -> String {
     format!("{}.basing", progress(partition))
+}
+
+pub fn probe(partition: PartitionId) -> String {
+    format!("{}.probe", progress(partition))
 }
 
 pub fn shape(epoch: Epoch) -> String {

@@ -54,7 +54,10 @@ impl Upload {
         let (mut memory, interval) = (Memory::default(), self.setup.tuning.interval);
         loop {
             let began = self.host.now();
-            let period = self.note(Job::Changes, self.round(&mut memory).await);
+            let ended = self.round(&mut memory).await;
+            // While the target fails, the siblings have no chance to upload what this replica lacks.
+            memory.lacking.take_if(|_| ended.as_ref().is_err_and(|it| !it.is::<Unanswered>()));
+            let period = self.note(Job::Changes, ended);
             let took = self.host.now() - began;
             if period.is_some() {
                 self.slowest_round.update(|slowest| took.max(slowest * 15 / 16));
@@ -113,7 +116,11 @@ impl Upload {
                 _ => return Err(error),
             };
             let is_trimmed = matches!(error.downcast_ref(), Some(Unanswered::Trimmed(_)));
-            let is_gap = is_gap.or(self.has_waited(from, memory).then_some(true)).ok_or(error)?;
+            let is_gap = match is_gap {
+                Some(is_gap) => is_gap,
+                None if self.has_waited(from, memory).await? => true,
+                None => return Err(error),
+            };
             memory.overtaken_at = is_trimmed.then(|| self.host.now());
             let progress = self.skip(before, resume_at, is_gap).await?;
             return self.store(progress, false, memory).await.map(|()| Duration::ZERO);
@@ -179,7 +186,7 @@ impl Upload {
             && let Err(error) = self.replace_overruled(sealed).await
         {
             let is_lacking = matches!(error.downcast_ref(), Some(Unanswered::Gap(_)));
-            if !(is_lacking && self.has_waited(sealed, memory)) {
+            if !(is_lacking && self.has_waited(sealed, memory).await?) {
                 return Err(error);
             }
         }
@@ -280,10 +287,14 @@ impl Upload {
         Ok(())
     }
 
-    fn has_waited(&self, at: Position, memory: &mut Memory) -> bool {
+    /// Whether the siblings have had their time. It fails if the target takes no writes, which would be why they have not.
+    async fn has_waited(&self, at: Position, memory: &mut Memory) -> Result<bool> {
+        let probe = names::probe(self.setup.partition);
+        self.objects.put_bytes(&probe, Bytes::new()).await?;
+        _ = self.objects.target.delete(&probe).await;
         let now = self.host.now();
         memory.lacking.take_if(|(position, _)| *position != at);
-        now - memory.lacking.get_or_insert((at, now)).1 >= self.setup.tuning.gap_timeout
+        Ok(now - memory.lacking.get_or_insert((at, now)).1 >= self.setup.tuning.gap_timeout)
     }
 
     async fn skip(&self, mut progress: Progress, to: Position, is_gap: bool) -> Result<Progress> {
