@@ -42,6 +42,8 @@ pub struct Step {
     phase: Phase,
     /// Of a row's steps, one does.
     pub loads_row: bool,
+    /// It counts, and does nothing.
+    is_superseded: bool,
 }
 
 /// `streams` take the batches. It blocks.
@@ -50,10 +52,14 @@ pub fn cut(file: &Checked, plan: Plan, phase: Phase, streams: &[Sender<Batch>]) 
         streams[stream].blocking_send(batch).map_err(|_| anyhow!("the import has stopped"))
     };
     let mut open = Vec::from_iter(streams.iter().map(|_| Batch::default()));
+    let mut line = 0;
     file.reread(&mut |key, value| {
+        line += 1;
         let stream = plan.stream_of(key);
         let batch = &mut open[stream];
-        if let Some(step) = Step::new(key, value, phase).filter(|_| !key.is_empty()) {
+        if let Some(mut step) = Step::new(key, value, phase).filter(|_| !key.is_empty()) {
+            step.is_superseded =
+                matches!(phase, Phase::Hold | Phase::Release) && file.parcels.supersede(line, key);
             batch.bytes += step.bytes();
             batch.steps.push(step);
         }
@@ -77,6 +83,7 @@ impl Step {
             value: value.into(),
             phase,
             loads_row,
+            is_superseded: false,
         })
     }
 
@@ -96,7 +103,9 @@ impl Step {
             Some((text, amount)) => update.put(key, text).deposit(key, amount),
             None => update.put(key, value),
         };
-        if self.phase == Phase::Cancel && parcel::is_key(key) {
+        if self.is_superseded {
+            return update;
+        } else if self.phase == Phase::Cancel && parcel::is_key(key) {
             // The cluster may have made timers of its calls since.
             let timers = parcel::calls(value).take(parcel::MAX_CALLS as usize);
             return timers.fold(update.delete(key), |update, it| update.delete(&*it.timer.key()));

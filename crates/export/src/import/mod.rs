@@ -8,6 +8,7 @@
 mod batches;
 mod lines;
 mod load;
+mod parcels;
 mod progress;
 mod table;
 mod waiting;
@@ -27,6 +28,7 @@ use lines::{BYTE_ORDER_MARK, Lines};
 pub use load::Run;
 use lockstep_client::api;
 use lockstep_model::{Digest, is_storable, limits, timer, txn::Access};
+use parcels::Parcels;
 pub use table::Remarks;
 pub use waiting::{CallsWait, read_queue};
 
@@ -49,6 +51,7 @@ pub struct Checked {
     pub rows: u64,
     pub receipts: u64,
     has_timers: bool,
+    parcels: Parcels,
     pub remarks: Remarks,
 }
 
@@ -59,8 +62,12 @@ impl Checked {
     /// Reads the whole file, and blocks. `progress` counts the rows. An error names the first bad line.
     pub fn new(file: File, format: Format, progress: &AtomicU64) -> Result<Arc<Checked>> {
         let (digest, rows, mut receipts, mut has_timers, remarks) = Default::default();
-        let mut checked = Checked { file, format, digest, rows, receipts, has_timers, remarks };
-        (checked.digest, checked.remarks) = checked.read(&mut |key, _| {
+        let (parcels, mut found, mut line) = (Parcels::default(), Parcels::default(), 0);
+        let mut checked =
+            Checked { file, format, digest, rows, receipts, has_timers, parcels, remarks };
+        (checked.digest, checked.remarks) = checked.read(&mut |key, value| {
+            line += 1;
+            found.note(line, key, value);
             has_timers |= timer::is_reserved(key);
             match key {
                 [] => receipts += 1,
@@ -69,7 +76,7 @@ impl Checked {
             Ok(())
         })?;
         (checked.rows, checked.receipts) = (progress.load(Relaxed), receipts);
-        checked.has_timers = has_timers;
+        (checked.has_timers, checked.parcels) = (has_timers, found);
         Ok(Arc::new(checked))
     }
 
