@@ -10,9 +10,11 @@
 
 **Beside it,** `indexOf(SEPARATOR)` with a constant `"::"` found `":"`, since the build checked only strings in quotes. Any other argument is now checked as the call runs, and traps.
 
-**What remains.** A getter in a target still runs twice, which matters only if it has effects. A module must be built again, and the same holds for modules from before the kit checked its arithmetic: the host cannot tell an addition that is meant to wrap.
+An independent test of this fix, by a model, found two more forms: a getter in the target, and an index that changes what names the list. Both are stored first too.
+
+**What remains.** A module must be built again, and the same holds for modules from before the kit checked its arithmetic: the host cannot tell an addition that is meant to wrap.
 A typed array cuts a value that is too large, as it does in JavaScript, and the guide now says so.
 
 **Cost.** None for other targets, which compile as before.
 
-**Test.** `test_assemblyscript_evaluates_the_target_of_an_update_once`. Eleven of its twelve forms were wrong.
+**Test.** `test_assemblyscript_evaluates_the_target_of_an_update_once`. Eleven of its first twelve forms were wrong.

@@ -18,6 +18,15 @@ const COMPOUND_ASSIGNMENTS = [
   ...[Token.Ampersand_Equals, Token.Bar_Equals, Token.Caret_Equals],
 ];
 
+/** @type {Set<string>} Types are not known when they are needed, so any field of such a name counts. */
+const getters = new Set();
+
+/** @param {Node} node */
+export function noteGetter(node) {
+  if (node instanceof asc.MethodDeclaration && node.is(asc.CommonFlags.Get))
+    getters.add(node.name.text);
+}
+
 export function evaluateTargetsOnce() {
   const generator = asc.Compiler.prototype;
   const { compileExpression } = generator;
@@ -29,11 +38,14 @@ export function evaluateTargetsOnce() {
     if (!target || !hasEffects(target))
       return compileExpression.call(this, expression, type, constraints);
 
+    // The index may change what names the list.
+    const isIndexedWithEffects =
+      target instanceof asc.ElementAccessExpression && hasEffects(target.elementExpression);
     /** @type {number[]} */
     const code = [];
     /** @param {Expression} part */
     const stored = (part) => {
-      if (!hasEffects(part)) return part;
+      if (!hasEffects(part) && !isIndexedWithEffects) return part;
       const value = this.compileExpression(part, asc.Type.auto);
       const local = this.currentFlow.addScopedLocal(`target:${locals++}`, this.currentType);
       // @ts-expect-error It is declared private.
@@ -69,6 +81,7 @@ function hasEffects(node) {
     (it) =>
       it instanceof asc.CallExpression ||
       it instanceof asc.NewExpression ||
+      (it instanceof asc.PropertyAccessExpression && getters.has(it.property.text)) ||
       (it instanceof asc.BinaryExpression && it.operator === Token.Equals) ||
       updatedBy(it),
   );

@@ -6,7 +6,7 @@
 
 import { checkArithmetic } from "./arithmetic.mjs";
 import { asc, descendants, withoutParentheses } from "./compiler.mjs";
-import { evaluateTargetsOnce } from "./targets.mjs";
+import { evaluateTargetsOnce, noteGetter } from "./targets.mjs";
 
 /** @typedef {import("assemblyscript").Node} Node */
 
@@ -50,6 +50,7 @@ export default class {
       const names = importedNames(nodes, exportedText);
       const decimals = importedNames(nodes, exportedDecimal);
       for (const node of nodes) {
+        noteGetter(node);
         if (node instanceof asc.CallExpression) refuseWrongSearches(node);
         if (node instanceof asc.CallExpression) checkComputedSearch(node);
         if (node instanceof asc.CallExpression && isOneOf(decimals, node.expression))

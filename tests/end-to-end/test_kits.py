@@ -240,10 +240,14 @@ def test_assemblyscript_evaluates_the_target_of_an_update_once(project: Path) ->
         "lists()[next()] -= 5": "10,15 10,20 2",
         "while (calls < 2) list[next()] += 1": "11,21 10,20 2",
         "bump(list); bump<u8>([1, 2])": "11,20 10,20 2",
+        "line.first.coins -= 5": "10,20 5,20 1",
+        "const first = list; list[(list = [1, 2], 0)] -= 1; list = first": "9,20 10,20 0",
         "list[next()] += i64.MAX_VALUE": "overflow",
     }
     source = """
     class Purse { constructor(public coins: i64) {} }
+    class Line { get first(): Purse { return purse(); } }
+    const line = new Line();
     let calls = 0, list: i64[] = [10, 20], purses = [new Purse(10), new Purse(20)];
     function next(): i32 { return calls++; }
     function purse(): Purse { return purses[next()]; }
