@@ -176,8 +176,13 @@ def test_a_cluster_that_is_founded_anew_refuses_its_forerunners_client(command: 
 
 
 @contextmanager
-def scripted(replies: list[Json | None]) -> Iterator[tuple[str, list[Json]]]:
-    """A server that gives these replies, the last for ever. `None` cuts the connection."""
+def scripted(
+    replies: list[Json | None], asked: list[str] | None = None
+) -> Iterator[tuple[str, list[Json]]]:
+    """A server that gives these replies, the last for ever. `None` cuts the connection.
+
+    It notes the path of each GET in `asked`.
+    """
     bodies: list[Json] = []
 
     class Handler(BaseHTTPRequestHandler):
@@ -189,6 +194,8 @@ def scripted(replies: list[Json | None]) -> Iterator[tuple[str, list[Json]]]:
             self.wfile.write(json.dumps(body).encode())
 
         def do_GET(self) -> None:
+            if asked is not None:
+                asked.append(self.path)
             self.reply({"request_ttl_s": 600, "nodes": [{"address": self.headers["host"]}]})
 
         def do_POST(self) -> None:
@@ -233,6 +240,24 @@ def test_a_request_is_refused_only_if_no_copy_can_have_run(
         )
     assert fits({"status": status}, json.loads(said.splitlines()[1])[0]), said
     assert (len(bodies), len({it["id"] for it in bodies})) == (copies, ids)
+
+
+@pytest.mark.parametrize("endpoints", [1, 2])
+def test_a_dead_partition_does_not_cost_a_link_for_each_refusal(
+    endpoints: int, command: list[str]
+) -> None:
+    """The requests for sound partitions would wait for each new link too."""
+    asked: list[str] = []
+    with scripted([refused("partition_unavailable", True)], asked) as (address, _):
+        said = subprocess.check_output(
+            [*command, ",".join([address] * endpoints)],
+            input=f"{json.dumps([PAY])}\n" * 100,
+            env=BARE,
+            text=True,
+            cwd=ROOT,
+        )
+    assert [json.loads(it)[0]["status"] for it in said.splitlines()[1:]] == ["refused"] * 100
+    assert asked.count("/v1/cluster") < 50
 
 
 def test_the_cpp_example_pays_once_however_often_it_runs() -> None:

@@ -35,6 +35,7 @@ internal static class Delivery
     public static async Task<Answer> RunAsync(Links links, Kind kind, Copier copier, long deadlineMs, CancellationToken cancel)
     {
         var (isInDoubt, saved, reason, patienceMs) = (false, default(Answer), default(Reason), (long)FirstPatienceMs);
+        var (beganMs, hasAskedAnother) = (Environment.TickCount64, false);
         long LeftMs() => deadlineMs - Environment.TickCount64;
         Answer Conclude(Reason why) => saved ?? new(isInDoubt ? "unknown" : "refused", why);
         for (var tries = 0; ; tries++)
@@ -55,10 +56,12 @@ internal static class Delivery
             saved ??= status == "saved" ? answer : null;
             isInDoubt |= status != "refused" || (kind != Kind.Read && !SpeaksForRepeats(answer, link, to.Attempt));
             reason = status == "saved" || code == "not_a_sequencer" ? answer.Reason with { Retryable = true } : answer.Reason;
+            if (link.MayBeMistaken(reason, beganMs)) reason = new("unreachable", "no sequencer with this client's history could be reached", true);
             var isFinal = !reason.Retryable || Unretried.Contains(code);
             patienceMs *= code == "timeout" ? 2 : 1;
-            // A copy of the cluster says `history_changed` too, and a lane that is cut off `partition_unavailable`.
-            if (!isFinal || code is "history_changed" or "partition_unavailable") links.Leave(link, wasSilent: code == "timeout");
+            if (!isFinal || code == "history_changed") links.Leave(link, wasSilent: code == "timeout");
+            // A sequencer that is cut off from the other lanes says this of partitions that serve.
+            if (code == "partition_unavailable" && !hasAskedAnother) (hasAskedAnother, isFinal) = (true, !links.Suspect(link));
             var pauseMs = Random.Shared.Next(Math.Min(MaxBackOffMs, 5 << Math.Min(tries, 10)));
             if (isFinal || LeftMs() <= pauseMs) return Conclude(reason);
             await Task.Delay(pauseMs, cancel).ConfigureAwait(false);

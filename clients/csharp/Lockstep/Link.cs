@@ -14,6 +14,9 @@ internal sealed record Link(string Address, string Node, string Identity, string
 
     public bool HasAnswered { get; set; }
 
+    /// <summary>A copy of the cluster says <c>history_changed</c> too. So that counts only from a proxy, or after a probe since that moment.</summary>
+    public bool MayBeMistaken(Reason reason, long sinceMs) => reason.Code == "history_changed" && Identity != "" && Asked.MonotonicMs < sinceMs;
+
     /// <summary>Only the giver of a ticket takes its attempts, so a balancer's other nodes pass a numbered copy on.</summary>
     public Addressee Addressee(bool isNumbered) => isNumbered && Ticket != ""
         ? new(Address, Identity, Node, $"{Ticket}{Interlocked.Increment(ref attempts):x16}")

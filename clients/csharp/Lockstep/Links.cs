@@ -17,6 +17,7 @@ internal sealed class Links
     private const int RenewAfterMs = 30_000;
     private const int MaxAgeMs = 50_000;
     private const int MaxUnwitnessed = 3;
+    private const int SuspicionIntervalMs = 2000;
     private static readonly Reason Succeeded = new(
         "history_changed",
         "another cluster has taken the place of this client's, and acknowledged writes may be gone. Check your recent writes with a new client",
@@ -28,6 +29,9 @@ internal sealed class Links
     /// <summary>The branch of the history that each sequencer has given since the last link began.</summary>
     private readonly Dictionary<string, string> branches = [];
     private int unwitnessed;
+    /// <summary>True for an address at which the cluster has ever answered, and false for another that has refused a connection since the last link began.</summary>
+    private readonly Dictionary<string, bool> hasAnswered = [];
+    private long suspectedAtMs = -SuspicionIntervalMs;
     /// <summary>Since the cluster last answered: the nodes of other clusters that have, and how many probes have failed.</summary>
     private readonly HashSet<string> strangers = [];
     private int failures;
@@ -123,6 +127,23 @@ internal sealed class Links
         }
     }
 
+    /// <summary>
+    /// For a refusal that may be only this sequencer's. All requests wait for a new link, so it is given up only now and then.
+    /// Gives whether the request would go over another.
+    /// </summary>
+    public bool Suspect(Link refuser)
+    {
+        lock (gate)
+        {
+            if (ReferenceEquals(link, refuser) && !IsProxied && Environment.TickCount64 - suspectedAtMs >= SuspicionIntervalMs)
+            {
+                suspectedAtMs = Environment.TickCount64;
+                Leave(refuser, wasSilent: false);
+            }
+            return !ReferenceEquals(link, refuser);
+        }
+    }
+
     private void ProbeNext()
     {
         probedAtMs = Environment.TickCount64;
@@ -151,6 +172,7 @@ internal sealed class Links
     {
         var (address, said) = (probe.Address, probe.Answer.Body);
         if (!said.Has("nodes") || said.Text("id") != cluster.Text("id")) return Fail(probe);
+        hasAnswered[address] = true;
         strangers.Clear();
         failures = 0;
         HasWatches |= said.Flag("bounded_reads");
@@ -172,8 +194,9 @@ internal sealed class Links
         if (link?.Asked.AgeMs < RenewAfterMs) return null;
         // A restored cluster answers to its parent's identity, and has one of its own.
         if (said.Text("founding") != "" && said.Text("founding") != cluster.Text("founding")) cluster = said;
-        Transport.Seen.HearFirstMark(mark);
+        Transport.Seen.HearLink(mark, isProxy);
         branches.Clear();
+        foreach (var closed in hasAnswered.Where(it => !it.Value).ToList()) hasAnswered.Remove(closed.Key);
         unwitnessed = 0;
         turn = (uint)Math.Max(0, candidates.IndexOf(address));
         link = new(address, node, isProxy ? "" : Identity, said.Text("ticket"), isProxy || listed.Contains(address), said.Flag("bounded_reads"), probe.Asked);
@@ -187,6 +210,8 @@ internal sealed class Links
         if (branch == Seen.BranchOf(Transport.Seen.Mark)) return true;
         // Behind a balancer no other sequencer may ever be heard. The nodes' own addresses have had their turns by then.
         if (!listed.Contains(address) && (Transport.Seen.Mark == "" || ++unwitnessed > MaxUnwitnessed)) return true;
+        // A tunnel can have its node's own address. Nothing has then ever listened at the others'.
+        if (endpoints.Contains(address) && candidates.All(it => it == address || !hasAnswered.GetValueOrDefault(it, true))) return true;
         var isNews = branches.GetValueOrDefault(node) != branch;
         branches[node] = branch;
         if (branches.Values.Count(it => it == branch) >= (lanes == 1 ? 2 : 3)) return true;
@@ -198,9 +223,11 @@ internal sealed class Links
     {
         var (address, _, answer) = probe;
         failures++;
+        if (answer.Reason.Code == "unreachable") hasAnswered.TryAdd(address, false);
         if (!answer.Body.Has("nodes") && !answer.Sender.EndsWith('@'))
             return answer is { Status: "refused", Reason.Retryable: false } ? answer.Reason : Unreachable(address, answer.Reason.Message);
-        strangers.Add(answer.Sender + address);
+        // Several addresses can lead to one node.
+        strangers.Add(answer.Sender == "" ? address : answer.Sender);
         // One stranger may just have been given a dead node's address.
         if (failures < candidates.Count || strangers.Count < (listed.Count == 0 ? 1 : 2))
             return Unreachable(address, "a node of another cluster answers there");

@@ -1,3 +1,5 @@
+using System.Globalization;
+using System.Text;
 using System.Text.Json;
 using static Lockstep.Delivery;
 
@@ -13,6 +15,13 @@ public sealed record LockstepOptions
 
     /// <summary>How long a request is tried for, unless it has a timeout of its own.</summary>
     public TimeSpan Timeout { get; init; } = TimeSpan.FromSeconds(10);
+
+    /// <summary>The generated method would print the token.</summary>
+    private bool PrintMembers(StringBuilder text)
+    {
+        text.Append(CultureInfo.InvariantCulture, $"CaFile = {CaFile}, Timeout = {Timeout}");
+        return true;
+    }
 }
 
 /// <summary>

@@ -15,6 +15,8 @@ internal sealed class Seen
     private const int EpochDigits = 16;
     private readonly object gate = new();
     private string mark = "";
+    /// <summary>The branch on which the last link began. It is empty if a proxy does the checking, or the node has named none.</summary>
+    private string linkedBranch = "";
     private long epoch, timeMs;
     private Moment timeAsked;
 
@@ -23,18 +25,22 @@ internal sealed class Seen
 
     public static string BranchOf(string mark) => mark[Math.Min(EpochDigits, mark.Length)..];
 
-    public void HearFirstMark(string heard)
+    public void HearLink(string heard, bool isProxy)
     {
-        lock (gate) mark = mark == "" ? heard : mark;
+        lock (gate) (mark, linkedBranch) = (mark == "" ? heard : mark, isProxy ? "" : BranchOf(heard));
     }
 
-    /// <summary>False if the mark is of another branch, which may lack what the client has seen since the call presented its own.</summary>
+    /// <summary>
+    /// False if the mark is of another branch, and what came with it must be dropped. That branch may lack what the client has
+    /// seen since the call presented its own. Or no probe has checked it, and a copy of the cluster may have taken the address.
+    /// </summary>
     public bool HearMark(string heard, string presented)
     {
         if (BranchOf(heard) == "") return true;
         lock (gate)
         {
-            var continues = mark == presented || BranchOf(mark) == BranchOf(heard);
+            var isChecked = linkedBranch == "" || linkedBranch == BranchOf(heard) || string.CompareOrdinal(heard, mark) < 0;
+            var continues = (mark == presented && isChecked) || BranchOf(mark) == BranchOf(heard);
             if (continues && string.CompareOrdinal(heard, mark) > 0) mark = heard;
             return continues;
         }

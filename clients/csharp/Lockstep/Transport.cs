@@ -61,7 +61,8 @@ internal sealed partial class Transport : IDisposable
             var answer = isReady ? new("committed", new("", "", false)) : await ParseAsync(response, patience.Token).ConfigureAwait(false);
             string Header(string name) => response.Headers.NonValidated.TryGetValues(name, out var values) ? values.ToString() : "";
             // A description is given whatever mark was presented.
-            if (copy != Describe) Seen.HearMark(Header("lockstep-history"), presented);
+            if (copy != Describe && !Seen.HearMark(Header("lockstep-history"), presented))
+                return new("unknown", new("disconnected", "the answer came from another branch of the history", true));
             Seen.HearEpoch(answer.Position.Epoch);
             // Only a sequencer that serves is sure to know the present time.
             var isPresent = isReady || answer.Body.Has("position") || answer.Reason.Code == "expired";

@@ -24,18 +24,19 @@ internal static class Watch
     public static async IAsyncEnumerable<WatchUpdate> FollowAsync(Links links, Data[] prefixes, [EnumeratorCancellation] CancellationToken cancel)
     {
         var request = new Copy(HttpMethod.Post, "/v1/watch", Json.Object(json => json.WriteList("prefixes", prefixes)));
-        var (current, seen) = (new HashSet<Data>(), links.Transport.Seen);
+        var (current, seen, heardAtMs) = (new HashSet<Data>(), links.Transport.Seen, Environment.TickCount64);
         while (true)
         {
             var (link, whyNone) = await links.FindAsync(long.MaxValue, cancel).ConfigureAwait(false);
             var presented = seen.Mark;
             await using (var events = EventsAsync(links, link ?? throw new RefusedException(whyNone), presented, request, cancel).GetAsyncEnumerator(cancel))
             {
-                while (await AdvancesAsync(events, links, link, cancel).ConfigureAwait(false) && seen.HearMark(events.Current.Text("history"), presented))
+                while (await AdvancesAsync(events, links, link, presented, heardAtMs, cancel).ConfigureAwait(false))
                 {
                     var (json, prefix) = (events.Current, Data.Parse(events.Current.Field("prefix")));
                     var isStale = json.Flag("stale");
                     _ = isStale ? current.Remove(prefix) : current.Add(prefix);
+                    heardAtMs = Environment.TickCount64;
                     seen.HearEpoch(json.Number("epoch"));
                     yield return new(prefix, json.Number("epoch"), json.Flag("fresh"), isStale, json.List("rows", Row.Parse), json.List("deleted", Data.Parse));
                 }
@@ -47,11 +48,12 @@ internal static class Watch
     }
 
     /// <summary>False once the stream has ended, or failed in a way that another may not. Its link is then left.</summary>
-    private static async ValueTask<bool> AdvancesAsync(IAsyncEnumerator<JsonElement> events, Links links, Link link, CancellationToken cancel)
+    private static async ValueTask<bool> AdvancesAsync(
+        IAsyncEnumerator<JsonElement> events, Links links, Link link, string presented, long heardAtMs, CancellationToken cancel)
     {
         try
         {
-            if (await events.MoveNextAsync().ConfigureAwait(false)) return true;
+            if (await events.MoveNextAsync().ConfigureAwait(false) && links.Transport.Seen.HearMark(events.Current.Text("history"), presented)) return true;
             links.Leave(link, wasSilent: false);
         }
         // A replica has only its own partition.
@@ -63,9 +65,8 @@ internal static class Watch
         }
         catch (RefusedException error) when (error.Reason.Code == "history_changed")
         {
-            // A copy of the cluster says that too.
             links.Leave(link, wasSilent: false);
-            throw;
+            if (!link.MayBeMistaken(error.Reason, heardAtMs)) throw;
         }
         return false;
     }

@@ -1,4 +1,4 @@
-"""Drives the four clients through their `conform` programs, which clients/README.md describes.
+"""Drives the clients through their `conform` programs, which clients/README.md describes.
 
 Run from the project's root, after `make test-clients`. CONFORM_GO and the like name other programs.
 """
@@ -18,13 +18,21 @@ COMMANDS = {
     "typescript": "node clients/typescript/dist/test/conform.js",
     "rust": "target/release/examples/conform",
 }
+THIN = {
+    "java": "java -XX:TieredStopAtLevel=1 -XX:+UseSerialGC"
+    " -cp target/java/lockstep-client.jar:target/java/conform lockstep.client.Conform",
+    "csharp": "tools/dotnet target/csharp/bin/Conform/release/Conform.dll",
+}
+
+
+def conform(language):
+    return shlex.split(os.environ.get(f"CONFORM_{language.upper()}", (COMMANDS | THIN)[language]))
 
 
 class Driver:
-    def __init__(self, language, port=PORT, **env):
-        command = shlex.split(os.environ.get(f"CONFORM_{language.upper()}", COMMANDS[language]))
+    def __init__(self, language, port=PORT, host="127.0.0.1", **env):
         self.process = subprocess.Popen(
-            [*command, f"127.0.0.1:{port}"],
+            [*conform(language), f"{host}:{port}"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
@@ -47,6 +55,12 @@ class Driver:
 
     def pay(self, key, **options):
         return self.send(op="update", mutations=[["add", key, 1]], **options)
+
+    def peers(self):
+        """The ports to which it has connections."""
+        lines = subprocess.check_output(["ss", "-Htnp"], text=True).splitlines()
+        own = [it for it in lines if f"pid={self.process.pid}," in it]
+        return {int(it.split()[4].split(":")[-1]) for it in own}
 
     def close(self):
         self.process.kill()

@@ -129,8 +129,9 @@ class Hub:
                 node = self.routes.dial(route.info)
                 async with node.watch(checked, self._end_silence) as call:
                     await self._keep(node, call, checked)
-                for inbox in self._inboxes.values():
-                    inbox.lose_contact()
+            # Also without a call: a watch that had fallen behind is added again while it is live.
+            for inbox in self._inboxes.values():
+                inbox.lose_contact()
             await asyncio.sleep(RETRY_PAUSE_S)
         self._is_running = False
 

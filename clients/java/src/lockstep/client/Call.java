@@ -30,6 +30,7 @@ public final class Call extends Operation {
 
     public Call arg(Data arg) { return with("args", arg); }
     public Call arg(String arg) { return arg(Data.of(arg)); }
+    public Call arg(char arg) { return arg(Data.of(arg)); }
     public Call arg(long arg) { return arg(Data.of(arg)); }
     public Call reads(Data... keys) { return with("reads", keys); }
     public Call reads(String... keys) { return reads(Data.all(keys)); }

@@ -33,6 +33,11 @@ public final class Data {
         return of(Long.toString(number));
     }
 
+    /** A character would otherwise pass for its number. */
+    public static Data of(char character) {
+        return of(String.valueOf(character));
+    }
+
     public byte[] toBytes() {
         return bytes.clone();
     }

@@ -42,9 +42,11 @@ final class Delivery {
     private final Copier copier;
     private final long deadlineMs;
     private final Kind kind;
+    private final long beganMs = Seen.nowMs();
     private long patienceMs = FIRST_PATIENCE_MS;
     private int tries;
     private boolean isInDoubt;
+    private boolean hasAskedAnother;
     private Answer saved;
     private Reason reason = Reason.passing("unreachable", "no sequencer that serves could be reached");
 
@@ -82,10 +84,15 @@ final class Delivery {
         var code = answer.reason().code();
         boolean isAstray = answer.is("saved") || code.equals("not_a_sequencer");
         reason = isAstray ? Reason.passing(code, answer.reason().message()) : answer.reason();
+        if (link.mayBeMistaken(reason, beganMs)) reason = Reason.passing("unreachable", "no sequencer with this client's history could be reached");
         boolean isFinal = !reason.retryable() || UNRETRIED.contains(code);
         if (code.equals("timeout")) patienceMs *= 2;
-        // A copy of the cluster says `history_changed` too, and a lane that is cut off `partition_unavailable`.
-        if (!isFinal || code.equals("history_changed") || code.equals("partition_unavailable")) links.leave(link, code.equals("timeout"));
+        if (!isFinal || code.equals("history_changed")) links.leave(link, code.equals("timeout"));
+        // A sequencer that is cut off from the other lanes says this of partitions that serve.
+        if (code.equals("partition_unavailable") && !hasAskedAnother) {
+            hasAskedAnother = true;
+            isFinal = !links.suspect(link);
+        }
         int pauseMs = ThreadLocalRandom.current().nextInt(Math.min(MAX_BACK_OFF_MS, 5 << Math.min(tries++, 10)));
         if (isFinal || deadlineMs - Seen.nowMs() <= pauseMs) return conclude();
         return completedFuture(this).thenComposeAsync(Delivery::send, delayedExecutor(pauseMs, TimeUnit.MILLISECONDS));

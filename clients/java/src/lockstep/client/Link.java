@@ -27,6 +27,11 @@ record Link(String address, String node, String identity, String ticket, boolean
         return headers;
     }
 
+    /** A copy of the cluster says `history_changed` too. So that counts only from a proxy, or after a probe since that moment. */
+    boolean mayBeMistaken(Reason reason, long sinceMs) {
+        return reason.code().equals("history_changed") && !identity.isEmpty() && asked.monotonicMs() < sinceMs;
+    }
+
     /** Only the giver of a ticket takes its attempts, so a balancer's other nodes pass a numbered copy on. */
     Map<String, String> headers(boolean isNumbered) {
         if (!isNumbered || ticket.isEmpty()) return naming("", identity);

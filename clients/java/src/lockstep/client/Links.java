@@ -33,6 +33,7 @@ final class Links {
     private static final int RENEW_AFTER_MS = 30_000;
     private static final int MAX_AGE_MS = 50_000;
     private static final int MAX_UNWITNESSED = 3;
+    private static final int SUSPICION_INTERVAL_MS = 2000;
     private static final Reason SUCCEEDED = new Reason("history_changed",
         "another cluster has taken the place of this client's, and acknowledged writes may be gone. Check your recent writes with a new client",
         false, Duration.ZERO);
@@ -54,6 +55,9 @@ final class Links {
     /** The branch of the history that each sequencer has given since the last link began. */
     private final Map<String, String> branches = new HashMap<>();
     private int unwitnessed;
+    /** True for an address at which the cluster has ever answered, and false for another that has refused a connection since the last link began. */
+    private final Map<String, Boolean> hasAnswered = new HashMap<>();
+    private long suspectedAtMs = Seen.nowMs() - SUSPICION_INTERVAL_MS;
     /** Since the cluster last answered: the nodes of other clusters that have, and how many probes have failed. */
     private final Set<String> strangers = new HashSet<>();
     private int failures;
@@ -125,6 +129,18 @@ final class Links {
         if (!failed.isDirect() || (wasSilent && !failed.hasAnswered().get())) transport.dropIdleConnections();
     }
 
+    /**
+     * For a refusal that may be only this sequencer's. All requests wait for a new link, so it is given up only now and then.
+     * Gives whether the request would go over another.
+     */
+    synchronized boolean suspect(Link refuser) {
+        if (link == refuser && !isProxied() && Seen.nowMs() - suspectedAtMs >= SUSPICION_INTERVAL_MS) {
+            suspectedAtMs = Seen.nowMs();
+            leave(refuser, false);
+        }
+        return link != refuser;
+    }
+
     private void probeNext() {
         probedAtMs = Seen.nowMs();
         ask(candidates.get(Math.floorMod(turn++, candidates.size())), "");
@@ -162,6 +178,7 @@ final class Links {
         if (!isProxy) follow(nodes);
 
         var address = probe.address();
+        hasAnswered.put(address, true);
         var node = said.has("node") ? said.get("node").text() : probe.answer().header(Link.NODE).split("@", -1)[0];
         var mark = said.get("history").text();
         if (!isProxy && (node.startsWith("rep-") || (said.has("history") && mark.isEmpty()))) {
@@ -178,8 +195,9 @@ final class Links {
         if (link != null && link.asked().ageMs() < RENEW_AFTER_MS) return null;
         // A restored cluster answers to its parent's identity, and has one of its own.
         if (!said.get("founding").text().isEmpty() && !said.get("founding").equals(cluster.get("founding"))) cluster = said;
-        transport.seen.hearFirstMark(mark);
+        transport.seen.hearLink(mark, isProxy);
         branches.clear();
+        hasAnswered.values().removeIf(it -> !it);
         unwitnessed = 0;
         turn = Math.max(0, candidates.indexOf(address));
         link = new Link(address, node, isProxy ? "" : identity(), said.get("ticket").text(), isProxy || listed.contains(address),
@@ -193,6 +211,9 @@ final class Links {
         if (branch.equals(Seen.branchOf(transport.seen.mark()))) return true;
         // Behind a balancer no other sequencer may ever be heard. The nodes' own addresses have had their turns by then.
         if (!listed.contains(address) && (transport.seen.mark().isEmpty() || ++unwitnessed > MAX_UNWITNESSED)) return true;
+        // A tunnel can have its node's own address. Nothing has then ever listened at the others'.
+        boolean isOnlyWay = candidates.stream().allMatch(it -> it.equals(address) || !hasAnswered.getOrDefault(it, true));
+        if (isOnlyWay && endpoints.contains(address)) return true;
         boolean isNews = !branch.equals(branches.put(node, branch));
         if (Collections.frequency(branches.values(), branch) >= (lanes == 1 ? 2 : 3)) return true;
         if (isNews) probeNext();
@@ -203,10 +224,12 @@ final class Links {
         var answer = probe.answer();
         var named = answer.header(Link.NODE);
         failures++;
+        if (answer.reason().code().equals("unreachable")) hasAnswered.putIfAbsent(probe.address(), false);
         if (!answer.body().has("nodes") && !named.endsWith("@")) {
             return answer.is("refused") && !answer.reason().retryable() ? answer.reason() : unreachable(probe.address(), answer.reason().message());
         }
-        strangers.add(named + probe.address());
+        // Several addresses can lead to one node.
+        strangers.add(named.isEmpty() ? probe.address() : named);
         // One stranger may just have been given a dead node's address.
         if (failures < candidates.size() || strangers.size() < (listed.isEmpty() ? 1 : 2)) {
             return unreachable(probe.address(), "a node of another cluster answers there");

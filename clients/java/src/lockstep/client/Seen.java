@@ -16,6 +16,8 @@ final class Seen {
     /** A mark begins with its epoch. The rest names its branch. */
     private static final int EPOCH_DIGITS = 16;
     private String mark = "";
+    /** The branch on which the last link began. It is empty if a proxy does the checking, or the node has named none. */
+    private String linkedBranch = "";
     private long epoch;
     private long timeMs;
     private Moment timeAsked = Moment.now();
@@ -36,14 +38,19 @@ final class Seen {
         return mark.substring(Math.min(EPOCH_DIGITS, mark.length()));
     }
 
-    synchronized void hearFirstMark(String heard) {
+    synchronized void hearLink(String heard, boolean isProxy) {
         if (mark.isEmpty()) mark = heard;
+        linkedBranch = isProxy ? "" : branchOf(heard);
     }
 
-    /** False if the mark is of another branch, which may lack what the client has seen since the call presented its own. */
+    /**
+     * False if the mark is of another branch, and what came with it must be dropped. That branch may lack what the client has
+     * seen since the call presented its own. Or no probe has checked it, and a copy of the cluster may have taken the address.
+     */
     synchronized boolean hearMark(String heard, String presented) {
         if (branchOf(heard).isEmpty()) return true;
-        boolean continues = mark.equals(presented) || branchOf(mark).equals(branchOf(heard));
+        boolean isChecked = linkedBranch.isEmpty() || linkedBranch.equals(branchOf(heard)) || heard.compareTo(mark) < 0;
+        boolean continues = (mark.equals(presented) && isChecked) || branchOf(mark).equals(branchOf(heard));
         if (continues && heard.compareTo(mark) > 0) mark = heard;
         return continues;
     }

@@ -90,7 +90,9 @@ final class Transport {
         var answer = isReady ? new Answer("committed", "", "") : Answer.parse(response);
         // A description is given whatever mark was presented.
         if (copy == DESCRIBE) return answer;
-        seen.hearMark(response.headers().firstValue("lockstep-history").orElse(""), presented);
+        if (!seen.hearMark(response.headers().firstValue("lockstep-history").orElse(""), presented)) {
+            return new Answer("unknown", "disconnected", "the answer came from another branch of the history");
+        }
         seen.hearEpoch(answer.position().epoch());
         // Only a sequencer that serves is sure to know the present time.
         if (isReady || answer.body().has("position") || answer.isExpired()) {

@@ -22,6 +22,7 @@ public final class Watch implements AutoCloseable {
     private volatile Events events;
     private volatile boolean isClosed;
     private int pauseMs;
+    private long heardAtMs = Seen.nowMs();
 
     Watch(Links links, List<Data> prefixes) {
         this.links = links;
@@ -47,8 +48,9 @@ public final class Watch implements AutoCloseable {
             // It is the event `end`, or the end of one prefix, or the refusal of the call.
             var reason = Reason.parse(json.has("code") ? json : json.get(json.has("ended") ? "ended" : "reason"));
             // A replica has only its own partition, and one node may still run the last release.
-            boolean isAstray = reason.code().equals("wrong_partition") || (events.isUnknownCall() && links.hasWatches());
-            if (!isUpdate && !isClosed) links.leave(events.link, events.wasSilent);
+            boolean isAstray = reason.code().equals("wrong_partition") || (events.isUnknownCall() && links.hasWatches())
+                || events.link.mayBeMistaken(reason, heardAtMs);
+            if (!isClosed) links.leave(events.link, events.wasSilent);
             events.cancel();
             events = null;
             pauseMs = ThreadLocalRandom.current().nextInt(MAX_PAUSE_MS);
@@ -77,6 +79,7 @@ public final class Watch implements AutoCloseable {
             json.get("stale").flag(), json.get("rows").list(Row::parse), json.get("deleted").list(Data::parse));
         if (update.stale()) current.remove(update.prefix());
         else current.add(update.prefix());
+        heardAtMs = Seen.nowMs();
         links.transport.seen.hearEpoch(update.epoch());
         return update;
     }
