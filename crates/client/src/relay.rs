@@ -17,8 +17,7 @@ use tonic::{
 };
 
 use crate::{
-    Answer, Client, Credentials, Request,
-    answer::reason,
+    Client, Credentials,
     credentials::Signed,
     link::first_attempt,
     mark::branch_of,
@@ -97,17 +96,6 @@ impl Client {
         !self.nodes.is_lost()
     }
 
-    /// Like [`Client::execute_urgently`], but takes a change that names no version, and sends one copy of that.
-    pub async fn change_module(&self, request: Request) -> Answer {
-        if !request.is_unrepeatable() {
-            return self.execute_urgently(request).await;
-        }
-        let unsent = || {
-            reason("unreachable", "no sequencer that serves and has room could be reached", true)
-        };
-        self.send_alone(request).await.unwrap_or_else(|| Answer::Refused(unsent()))
-    }
-
     /// Sends any call once, with this client's token: to the node of that name, or if it is empty, to a sequencer that
     /// serves. `FAILED_PRECONDITION` means that the cluster has lost this client's history, and `UNAVAILABLE` that the call
     /// may have had its effect.
@@ -146,12 +134,32 @@ impl Client {
         let response = channel.call(call).await.map_err(failed)?;
         let heard = response.headers().get(HISTORY_HEADER).and_then(|it| it.to_str().ok());
         if let Some(heard) = heard.filter(|_| guards.follows_history) {
+            if !name.is_empty() && !self.nodes.mark.is_on_branch_of(heard) {
+                self.check_new_branch(name, &channel, heard).await?;
+            }
             self.nodes.mark.hear(heard.into(), &checked)?;
             // The response goes on unread, and its mark is no earlier than anything in it.
             let seen = heard.parse().map(|it: Mark| api::Position { epoch: it.epoch.0, index: 0 });
             self.nodes.mark.see(seen.into_iter());
         }
         Ok(response.map(Body::new))
+    }
+
+    /// A node that the caller has chosen may be a copy's, which accepts any mark from before the copy was made.
+    async fn check_new_branch(
+        &self,
+        name: &str,
+        channel: &Signed,
+        mark: &str,
+    ) -> tonic::Result<()> {
+        let Ok(mark) = mark.parse::<Mark>() else { return Ok(()) };
+        let is_own = match self.nodes.sequencer_names().iter().any(|it| it == name) {
+            true => self.nodes.check_sequencer(name, channel).await.is_ok(),
+            false => self.is_own_branch(mark.lot()).await,
+        };
+        is_own
+            .then_some(())
+            .ok_or_else(|| Status::unavailable("it may be of a copy of the cluster"))
     }
 
     fn channel_of(&self, name: &str) -> tonic::Result<Signed> {

@@ -7,9 +7,11 @@
 use std::time::Duration;
 
 use axum::{
-    http::{StatusCode, header::CONTENT_TYPE, request::Parts},
+    http::{Method, StatusCode, header::CONTENT_TYPE, request::Parts},
     response::{IntoResponse, Response},
 };
+use prost::Message;
+use serde::Deserialize;
 use tonic::{Code, Status};
 
 use crate::{
@@ -78,6 +80,26 @@ pub fn check_lateness(call: &Parts, backlog: &Backlog, goes_on: bool) -> Result<
         }
         _ => Ok(()),
     }
+}
+
+/// The timeout that a single transaction names, for a door that must wait before it lets the call in.
+pub fn named_timeout(call: &Parts, body: &[u8]) -> Option<Duration> {
+    /// One field of a request, so that the rest takes no memory.
+    #[derive(Deserialize, Message)]
+    struct Timed {
+        #[prost(uint32, tag = "4")]
+        timeout_ms: u32,
+    }
+    const GRPC_PREFIX_BYTES: usize = 5;
+    let in_body = || {
+        let timed = match call.uri.path() {
+            EXECUTE => Timed::decode(body.get(GRPC_PREFIX_BYTES..)?).ok()?,
+            _ if call.method == Method::POST => serde_json::from_slice(body).ok()?,
+            _ => return None,
+        };
+        Some(Duration::from_millis(timed.timeout_ms.into())).filter(|it| !it.is_zero())
+    };
+    timeout_in_query(call).or_else(in_body)
 }
 
 fn timeout_in_query(call: &Parts) -> Option<Duration> {

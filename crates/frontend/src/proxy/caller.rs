@@ -43,6 +43,8 @@ pub struct Caller {
     pub backlog: Arc<Backlog>,
     /// The epoch of the history mark that the call presents.
     pub seen: Option<Epoch>,
+    /// What the check of that mark has taken of the timeout.
+    pub waited: Duration,
 }
 
 impl Caller {
@@ -73,7 +75,7 @@ impl Caller {
         else {
             return done(door::no_room().into_answer(), None);
         };
-        request.timeout_ms = timeout.as_millis() as u32;
+        request.timeout_ms = timeout.saturating_sub(self.waited).as_millis().max(1) as u32;
         let (memory, is_plain_read) = (self.proxy.memory.clone(), is_plain_read(&request));
         let done = move |answer| {
             let answer: api::Answer = match answer {

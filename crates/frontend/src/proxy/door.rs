@@ -3,7 +3,13 @@
 //! This is the proxy's one door. Like [a node's](crate::net::call), it checks whom a call is for, its caller, its attempt,
 //! its spelling, its share of memory and its history mark, for every route and as far as its [`Subject`] says.
 
-use std::{io, net::IpAddr, sync::Arc};
+use std::{
+    io,
+    net::IpAddr,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Router,
@@ -17,10 +23,12 @@ use axum::{
     response::Response,
     routing::get,
 };
+use bytes::Bytes;
+use futures::future::poll_immediate;
 use lockstep_api::{self as api, ATTEMPT_HEADER, Addressee, NODE_HEADER};
 use lockstep_model::Epoch;
 use lockstep_platform::address;
-use tokio::net::TcpStream;
+use tokio::{net::TcpStream, time::timeout};
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
@@ -31,7 +39,7 @@ use crate::{
         headers, spelling,
         subject::{self, Subject},
     },
-    codec::json,
+    codec::{convert::DEFAULT_TIMEOUT, json},
     net::{
         body::{self, Chunks, Unreceived},
         call::{self, STREAM_BYTES},
@@ -204,17 +212,20 @@ async fn route(link: &Link, backlog: Arc<Backlog>, mut head: Parts, mut body: Bo
     let proxy = &link.proxy;
     if !subject::names_service(&head) && !body.is_end_stream() {
         body = match receive(proxy, &head, body).await {
-            Ok(whole) => whole,
+            Ok(whole) if whole.is_empty() => Body::empty(),
+            Ok(whole) => whole.into(),
             Err(denial) => return denial.reply_to(&head),
         };
     }
-    let follows_history = Subject::of(&head).follows_history();
-    let checked = if follows_history { check_mark(proxy, &head).await } else { Ok(None) };
+    let (follows_history, began) = (Subject::of(&head).follows_history(), Instant::now());
+    let checked =
+        if follows_history { check_mark(proxy, &head, &mut body).await } else { Ok(None) };
     let seen = match checked {
         Ok(seen) => seen,
         Err(denial) => return call::deny_for_history(&head, denial),
     };
-    head.extensions.insert(Caller { proxy: proxy.clone(), backlog, seen });
+    let waited = if call::is_stream(head.uri.path()) { Duration::ZERO } else { began.elapsed() };
+    head.extensions.insert(Caller { proxy: proxy.clone(), backlog, seen, waited });
     let Ok(mut response) = link.router.clone().oneshot(Request::from_parts(head, body)).await;
     if follows_history && !history::has_grpc_error(&response) {
         history::tell(&mut response, proxy.client.history_mark());
@@ -225,10 +236,31 @@ async fn route(link: &Link, backlog: Arc<Backlog>, mut head: Parts, mut body: Bo
 }
 
 /// Gives the epoch of the mark that the call presents, which the proxy then depends on too.
-async fn check_mark(proxy: &Proxy, call: &Parts) -> Result<Option<Epoch>, Denial> {
+async fn check_mark(proxy: &Proxy, call: &Parts, body: &mut Body) -> Result<Option<Epoch>, Denial> {
     let Some(mark) = history::presented(&call.headers)? else { return Ok(None) };
-    proxy.client.check_mark(&mark.to_string()).await.map_err(denial)?;
+    let text = mark.to_string();
+    let mut checking = pin!(proxy.client.check_mark(&text));
+    // Few marks need a sequencer, so few bodies are read twice.
+    let checked = match poll_immediate(&mut checking).await {
+        Some(checked) => checked,
+        None => {
+            let patience = peek_timeout(proxy, call, body).await?;
+            let unchecked = |_| Err(Status::unavailable("no sequencer has checked the mark"));
+            timeout(patience, checking).await.unwrap_or_else(unchecked)
+        }
+    };
+    checked.map_err(denial)?;
     Ok(Some(mark.epoch))
+}
+
+async fn peek_timeout(proxy: &Proxy, call: &Parts, body: &mut Body) -> Result<Duration, Denial> {
+    if Subject::of(call) != Subject::Transactions || call::is_stream(call.uri.path()) {
+        return Ok(DEFAULT_TIMEOUT);
+    }
+    let whole = receive(proxy, call, std::mem::take(body)).await?;
+    let named = subject::named_timeout(call, &whole);
+    *body = whole.into();
+    Ok(named.unwrap_or(DEFAULT_TIMEOUT))
 }
 
 fn check(proxy: &Proxy, call: &Parts) -> Result<(), Denial> {
@@ -256,11 +288,11 @@ fn check(proxy: &Proxy, call: &Parts) -> Result<(), Denial> {
     headers::check(call)
 }
 
-async fn receive(proxy: &Proxy, call: &Parts, body: Body) -> Result<Body, Denial> {
+async fn receive(proxy: &Proxy, call: &Parts, body: Body) -> Result<Bytes, Denial> {
     let mut chunks = Chunks::within(Limits::default().body_time, body);
     match body::receive(&mut chunks, &proxy.memory).await {
-        Ok(bytes) if bytes.is_empty() => Ok(Body::empty()),
-        Ok(bytes) => headers::check_body_is_read(call).map(|()| bytes.into()),
+        Ok(bytes) if bytes.is_empty() => Ok(bytes),
+        Ok(bytes) => headers::check_body_is_read(call).map(|()| bytes),
         Err(why) => {
             tokio::spawn(body::discard(chunks.stream));
             Err(if matches!(why, Unreceived::NoRoom) { no_room() } else { why.into() })
