@@ -18,6 +18,8 @@ The same mistake was in the bases after a gap, which could be lost together with
 | Vouch only for the progress | a sibling's late write takes it back |
 | **A mark for each replica** | chosen |
 
+**A regression,** found by an independent test of this fix, by a model: once a removed partition's progress was lost, `--to` and `--stop` waited for its mark for ever (`backup_waits_for_removed_partition.py`). A partition whose progress or mark is lost now limits nothing, since a restore that ends with its log fails anyway.
+
 **Cost.** A round still makes three writes. A busy one deletes nothing, and an idle one a single object. Taking an inventory reads three more objects for each partition. A restore without `--at` now also fails if only an idle sibling's mark is lost.
 
 **What remains.** A target that is put back as a whole to an earlier state cannot tell: only the epoch that the restore prints shows it. After an upload by 0.3.0, the check vouches only for the progress.

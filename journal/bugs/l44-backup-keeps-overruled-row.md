@@ -11,6 +11,8 @@
 
 The lead that a repaired replica keeps its wrong change log was half right. An outvoted replica's log is set aside with its store, and a replay cuts the log back. A state transfer for mere lateness keeps it, but it now holds only agreed epochs.
 
+An independent test of this fix, by a model, found a wrong base that stayed, since it lay after the last segment (`overruled_base_stays.py`). Bases are now deleted up to the progress.
+
 **Cost.** A feed that reads from the active replica waits for a sibling, which is 30 to 110 ms behind by design. While a reader waits or a block is pending, a replica sends each sibling up to 50 small questions a second.
 Whoever takes the turn reads one segment back. While siblings are far behind, or no epoch has a hash, changes leave 2 s late. CPU and the feed's lag were not measured under load.
 

@@ -10,7 +10,7 @@ use super::{
     bases::BaseSet,
     holes::{Cause, Hole, NEVER},
 };
-use crate::objects::Flaw;
+use crate::{names, objects::Flaw};
 
 #[derive(Default)]
 pub struct Survey {
@@ -89,7 +89,12 @@ impl Inventory {
         span: RangeInclusive<Epoch>,
     ) -> impl Iterator<Item = (PartitionId, Epoch)> {
         let logs = self.shapes.hosting(span.start().next()..span.end().next()).into_iter();
-        logs.filter_map(|(partition, epochs)| {
+        // A restore that comes to the end of such a log fails in any case. If the partition has been removed, nobody marks it again.
+        let is_unknown = |partition| {
+            self.unmarked.contains_key(&partition)
+                || self.flaws.contains_key(&names::progress(partition))
+        };
+        logs.filter(move |it| !is_unknown(it.0)).filter_map(|(partition, epochs)| {
             let marked = self.marked.get(&partition).copied().unwrap_or_default().epoch;
             (marked < epochs.end).then(|| (partition, marked.max(epochs.start)))
         })

@@ -258,10 +258,25 @@ fn whichever_objects_are_lost_or_damaged_a_restore_reaches_what_a_check_has_said
 }
 
 #[test]
-fn a_late_write_and_a_lost_copy_together_take_no_epoch_back() {
-    let backup = Backup::marked();
-    backup.mark(&[Zone(1)], progress(10, 20, 200));
-    assert_eq!(backup.ends(), [19, 19]);
+fn a_late_write_and_a_lost_or_damaged_copy_together_take_no_epoch_back() {
+    let idle = progress(10, 20, 200);
+    // 0.3.0 stored two copies, and no mark.
+    let copies = ["", ".first"].map(|it| Reached(Reached::of(FIRST, &idle).0, it).path());
+    for (has_marks, copy) in [(true, 0), (false, 0), (false, 1)] {
+        for is_damaged in [false, true] {
+            let backup = if has_marks { Backup::marked() } else { Backup::new() };
+            backup.copy(&idle);
+            match has_marks {
+                true => _ = backup.mark(&[Zone(1)], idle.clone()),
+                false => backup.put(&copies[1], &idle),
+            }
+            assert_eq!(backup.ends(), [if has_marks { 19 } else { 9 }, 19]);
+            let (target, name) = (&backup.0.target, &copies[copy]);
+            block_on(if is_damaged { target.put(name, "?".into()) } else { target.delete(name) })
+                .unwrap();
+            assert_eq!(block_on(backup.inventory().newest()).unwrap().epoch, Epoch(19));
+        }
+    }
 }
 
 #[test]

@@ -64,7 +64,9 @@ impl Upload {
         tracing::warn!(
             "a repair has overruled epochs {from} to {to} of the backup: replacing them"
         );
-        self.delete_bases_in(from..to).await?;
+        // A base may lie in the stretch without entries after the last segment.
+        let through = Place::to_model(self.progress.borrow().through);
+        self.delete_bases_in(from..through.epoch).await?;
         for name in doubted.iter().rev() {
             self.write_again(name).await?;
         }
