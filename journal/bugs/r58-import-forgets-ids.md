@@ -33,6 +33,8 @@ So no import can be right for both. Refusing such files would refuse every CSV, 
 **The position.** The receipt could carry it even in format 19, as the outcome of a look-up. But clients set `min_epoch` to the newest position that they have seen. A position from a month-old cluster lies a month ahead in the new one, so one repeat would get all that
 client's bounded reads refused. One that lies behind is another transaction's, in the feed and for `explain`. Both promises hold only if the new history goes on from the old one's epochs, which is settled at its founding. A restore does that.
 
+**A date from a cluster that was further on** is refused as `invalid`, before any receipt is looked at. So the repeat of a chosen id with `sent_after_ms` pays nothing, but does not get its first answer. No fix has been tried.
+
 **Test.** `import_forgets_ids.py`, with the cases `dated` and `prefix`. `position` and `rows` still show.
 
 **A try that is left.** If `init` began the epochs at a number that follows the date, as it now begins the log time at random, an older cluster's positions would nearly always lie before a newer one's genesis. They would then be in nobody's future, and name no other transaction. Every epoch would have twelve digits from the start, which is all that a sent call's name has room for.

@@ -10,9 +10,9 @@ use std::{
     },
 };
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use indicatif::HumanCount;
-use lockstep_export::import::{self, CallsWait, Checked, Run};
+use lockstep_export::import::{self, Checked, Run};
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
@@ -91,13 +91,7 @@ pub async fn run(
     }
 
     let (rows, receipts) = (file.rows, file.receipts);
-    let run = match Run::open(client, file, restart, keep_calls).await {
-        Err(error) if error.is::<CallsWait>() => bail!(
-            "{failed}: {error}. `lockstep timers` lists them. Cancel those whose senders the import \
-             undoes, or they pay twice, and add --keep-calls if the others are to run"
-        ),
-        opened => opened.context(failed)?,
-    };
+    let run = Run::open(client, file, restart, keep_calls).await.context(failed)?;
     if run.was_finished() {
         note(
             "these rows have been imported before, so nothing is changed: add --restart to load them again",

@@ -84,6 +84,7 @@ fn a_killed_import_goes_on_without_undoing_later_writes_and_a_bad_file_loads_not
     let signal = |it| replicas.map(|pid| rustix::process::kill_process(pid, it).unwrap());
     fs::write(site.path("rows.csv"), csv).unwrap();
     signal(Signal::STOP);
+    // The look for waiting calls needs every partition, so only the later runs make it.
     let import = site.spawn("import rows.csv --keep-calls");
     eventually(|| site.command(&format!("get {early}")).output().unwrap().status.success());
     assert!(!import.stop(Signal::KILL));

@@ -30,7 +30,7 @@ use super::{
     Checked,
     batches::{self, Batch, HELD_UNTIL_MS, Phase, Step},
     progress::Plan,
-    waiting,
+    waiting::{self, Barring},
     window::Window,
 };
 
@@ -51,6 +51,7 @@ pub struct Run {
     file: Arc<Checked>,
     plan: Plan,
     window: Window,
+    keeps_calls: bool,
     /// Whether an earlier process began it.
     pub is_resumed: bool,
     /// The rows that are in the cluster, and those of them that another process loaded.
@@ -100,7 +101,7 @@ impl Run {
                 }
             };
             if !keeps_calls {
-                waiting::check(&client, &file).await?;
+                waiting::check(&client, &file, Barring::Lasting).await?;
             }
             let plan = Plan::new(file.digest, run, client.topology().partitions);
             if commits(&client, update.put(&key, plan.value())).await? {
@@ -121,6 +122,7 @@ impl Run {
             file,
             plan,
             window,
+            keeps_calls,
             is_resumed,
             rows_done,
             rows_skipped,
@@ -145,6 +147,13 @@ impl Run {
         let stream = |counter_key| Stream { counter_key, passed: 0, loaded: 0 };
         let mut streams = Vec::from_iter(self.plan.counter_keys().into_iter().map(stream));
         for phase in [Phase::Cancel, Phase::Rows, Phase::Hold, Phase::Release] {
+            if phase == Phase::Rows && !self.keeps_calls && !self.has_gone_on(&streams).await? {
+                let checked = waiting::check(&self.client, &self.file, Barring::All).await;
+                // Another process may have released the file's timers meanwhile.
+                if checked.is_err() && !self.has_gone_on(&streams).await? {
+                    return checked;
+                }
+            }
             if phase == Phase::Rows || self.file.has_timers {
                 self.load_phase(phase, &mut streams).await?;
             }
@@ -162,6 +171,12 @@ impl Run {
             self.loaded(&streams[0]).await?;
         }
         Ok(())
+    }
+
+    /// Whether another process has loaded steps that this one has yet to come to.
+    async fn has_gone_on(&self, streams: &[Stream]) -> Result<bool> {
+        let is_ahead = async |it: &Stream| anyhow::Ok(self.loaded(it).await? > it.passed);
+        Ok(try_join_all(streams.iter().map(is_ahead)).await?.contains(&true))
     }
 
     /// A receipt never replaces another, so these need no counter: an import that is resumed sends them all again.

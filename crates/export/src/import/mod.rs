@@ -30,7 +30,7 @@ use lockstep_client::api;
 use lockstep_model::{Digest, is_storable, limits, timer, txn::Access};
 use parcels::Parcels;
 pub use table::Remarks;
-pub use waiting::{CallsWait, read_queue};
+pub use waiting::read_queue;
 
 use crate::line::Line;
 

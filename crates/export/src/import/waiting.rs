@@ -4,6 +4,8 @@
 //! An import that puts the first wallet back has undone the sender, so the call would make coins.
 //!
 //! The calls that the file has are replaced, and so do no harm. Nor can any, if the cluster has none of the file's rows.
+//!
+//! An import looks before it changes anything, and again between cancelling the file's timers and loading the first row.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -14,7 +16,11 @@ use lockstep_model::{
     AbortCode, Blob,
     timer::{self, Timer, parcel},
 };
-use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
+use tokio::{
+    sync::mpsc,
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
@@ -24,13 +30,16 @@ use super::{
 
 const ROWS_PER_READ: usize = 1000;
 /// A call that is merely under way runs within this time.
-const UNDER_WAY: Duration = Duration::from_secs(2);
+const UNDER_WAY: Duration = Duration::from_secs(3);
+/// The queues are not read at one moment, so one look can miss a call that sends another.
+const EMPTY_LOOKS: usize = 2;
 
 /// Those that the file lacks, if it would replace rows.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "the cluster has {count} sent calls or timers that the file lacks, such as `{example}`, and the file \
-     replaces rows that they may rest on"
+     replaces rows that they may rest on. `lockstep timers` lists them. Cancel those whose senders the \
+     import undoes, or they pay twice, and add --keep-calls if the others are to run"
 )]
 pub struct CallsWait {
     count: usize,
@@ -67,29 +76,56 @@ pub async fn read_queue<Sent: Future<Output = Answer>>(
     }
 }
 
-/// Fails with [`CallsWait`] if there are any.
-pub async fn check(client: &Client, file: &Arc<Checked>) -> Result<()> {
-    let (mut foreign, _) = waiting(client, |_| true).await?;
-    if !foreign.is_empty() && file.has_timers {
-        let file = file.clone();
-        let strike_own = move || {
+/// Which calls keep an import from going on.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Barring {
+    /// Those that do not run within a moment. The file's own timers may still be sending others.
+    Lasting,
+    /// Any, since one may send the next.
+    All,
+}
+
+/// Fails with [`CallsWait`] unless they end soon.
+pub async fn check(client: &Client, file: &Arc<Checked>, barring: Barring) -> Result<()> {
+    let (mut own, mut first, mut empty_looks) = (None, None::<HashSet<u128>>, 0);
+    let mut deadline = None;
+    while empty_looks < EMPTY_LOOKS {
+        let is_barring = |name| {
+            own.as_ref().is_none_or(|it: &HashSet<u128>| !it.contains(&name))
+                && first.as_ref().is_none_or(|it| it.contains(&name))
+        };
+        let (names, Some(example)) = waiting(client, is_barring).await? else {
+            empty_looks += 1;
+            continue;
+        };
+        empty_looks = 0;
+        if own.is_none() {
+            own = Some(own_calls(file).await?);
+            continue;
+        } else if deadline.is_none() && !replaces_rows(client, file).await? {
+            break;
+        } else if Instant::now() > *deadline.get_or_insert(Instant::now() + UNDER_WAY) {
+            let example = format!("{} {}", Blob::from(&example.title()[..]), example.argument);
+            return Err(CallsWait { count: names.len(), example }.into());
+        }
+        first = Some(names).filter(|_| barring == Barring::Lasting);
+        sleep(UNDER_WAY / 10).await;
+    }
+    Ok(())
+}
+
+async fn own_calls(file: &Arc<Checked>) -> Result<HashSet<u128>> {
+    let (file, mut names) = (file.clone(), HashSet::new());
+    let collect = move || {
+        if file.has_timers {
             file.reread(&mut |key, value| {
-                calls_in(key, value).for_each(|timer| _ = foreign.remove(&name_of(&timer)));
+                names.extend(calls_in(key, value).map(|it| name_of(&it)));
                 Ok(())
             })?;
-            anyhow::Ok(foreign)
-        };
-        foreign = spawn_blocking(strike_own).await??;
-    }
-    if foreign.is_empty() || !replaces_rows(client, file).await? {
-        return Ok(());
-    }
-    sleep(UNDER_WAY).await;
-    let (lasting, example) = waiting(client, |name| foreign.contains(&name)).await?;
-    example.map_or(Ok(()), |it| {
-        let example = format!("{} {}", Blob::from(&it.title()[..]), it.argument);
-        Err(CallsWait { count: lasting.len(), example }.into())
-    })
+        }
+        Ok(names)
+    };
+    spawn_blocking(collect).await?
 }
 
 /// The same for a sent call, whether it is still in its parcel or has become a timer.
