@@ -14,7 +14,8 @@ A sequencer's right to found is a mark in the data that held the last era's logs
 | A store that has missed the pause? | It stays as it is, and its replica looks for a donor | Marking it as a mixture: that cannot be undone, and rests on the folder's era being right |
 | What shows that logs may be founded? | A mark in the data, with a copy in the folder | Any logs of the era before: a sequencer that once ran without its volume leaves such logs under the mount point |
 | Data without a mark? | It runs like a lost log, and the right stays with the marked data | Waiting: a volume that is gone for good must be replaceable without a command |
-| An era that 0.2.1 or 0.3.0 has left, so that there is no mark? | Intact logs of an earlier era count | The time of the logs' last write: an idle lane writes nothing |
+| Where is an unused right kept? | In the folder's mark | In the file `era`, as first built: after a return to 0.3.0, that release founded over live logs. The same test found it: `going_back_founds_over_logs.py` |
+| An era that 0.2.1 or 0.3.0 has left, so that there is no mark? | Intact logs of an earlier era count, while that release's right is unused | The time of the logs' last write: an idle lane writes nothing. To count such logs whatever the record says was built first, and an independent test, by a model, had it found a running era again, under the mount points: `unmarked_era_founded_again.py` |
 
 The new files are `founder`, in the folder and its data, and 0.3.0 ignores or deletes them. So the format is still 19.
 

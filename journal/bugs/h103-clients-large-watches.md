@@ -14,3 +14,8 @@ grpcio shows no bytes before a message is whole, so Python's channel dials a tap
 **Tests.** `test_the_largest_update_commits_and_is_watched_over_a_slow_link` in `tests/end-to-end/test_doors.py`, with 8 MB at 16 Mbit/s, and the original scripts.
 
 **Cost.** One more connection for a client that watches. Python copies its watches' bytes once more.
+
+## The replica had the same mistake
+
+`large_watch_never_settles.py` showed again in the first full run, on a busy machine: 6 copies and no change. The hub no longer counted a copy as unread, but the replica did, so a change that came while 6 MB were still on their way to the proxy cost another copy.
+It now counts only what follows the last copy. Copies still wait for room, so the bound on its memory grows by one copy at most. The story `a_large_copy_that_is_still_on_its_way_…` shows it without a race.

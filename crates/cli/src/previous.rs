@@ -139,8 +139,8 @@ impl Invocation {
         // The variable outlasts that program.
         let stop_delay = invocation.take("--stop-delay");
         invocation.variables.extend(stop_delay.map(|it| ("LOCKSTEP_STOP_DELAY", it)));
-        // It always takes an unknown first line for a row.
-        invocation.arguments.retain(|it| it != "--no-header");
+        // It always takes an unknown first line for a row, and keeps the cluster's calls.
+        invocation.arguments.retain(|it| it != "--no-header" && it != "--keep-calls");
         invocation
     }
 

@@ -7,7 +7,9 @@
 //! | The folder's copy | The sequencer founds if |
 //! |---|---|
 //! | is there | its data has the mark too |
-//! | is missing, since the data was absent then, or an earlier release left the era | its data has intact logs of an earlier era, or its lane is new |
+//! | is *undecided*, since the data was absent then | its data has intact logs of an earlier era |
+//! | is *inherited*, since an earlier release left the era and gave it the right | its data has such logs, which may be of that release's format |
+//! | is missing | its lane is new |
 //!
 //! On any other data it runs like a sequencer that has lost its logs, and keeps the right. If its own data comes later,
 //! the logs that it founds there are an old disk of the new era, which consensus allows for.
@@ -33,6 +35,9 @@ use lockstep_storage::{
 use crate::{eras::Record, founders_note::Seniority, node::Node, sequencer::open_rollback_guard};
 
 const MARK: &str = "founder";
+/// One of these follows the text of a folder's mark that no data has.
+const UNDECIDED: &str = "undecided\n";
+const INHERITED: &str = "inherited\n";
 
 /// Where a sequencer keeps the logs of its present era.
 pub fn log_dir(folder: &Folder, cluster: &ClusterFile) -> PathBuf {
@@ -59,17 +64,22 @@ pub fn leave(node: &Node, record: &Record, next_era: u32) -> Result<bool, Fault>
         || are_intact(node, &log_dir(&node.folder, &node.cluster))? == Some(true);
     if is_founder {
         mark(node, next_era)?;
+    } else {
+        write_mark(node.folder.path(), &(mark_text(node, next_era) + UNDECIDED))?;
     }
     Ok(is_founder)
 }
 
-/// Founds the present era's logs if the data may, and deletes those of earlier eras. Says whether it has founded.
-pub fn enter(node: &Node, record: &Record) -> Result<bool, Fault> {
+/// Founds the present era's logs if the data may, and deletes those of earlier eras. Afterwards the marks alone
+/// hold the right, since an earlier release would use the record's on any data.
+pub fn enter(node: &Node, record: &Record) -> Result<(), Fault> {
     let (era, dir) = (node.cluster.era_number(), log_dir(&node.folder, &node.cluster));
     let is_founder = may_found(node, record)?;
     if is_founder {
         // The earlier logs may have been the only evidence.
         mark(node, era)?;
+    } else if record.may_found && read_mark(node.folder.path())? != mark_text(node, era) {
+        write_mark(node.folder.path(), &(mark_text(node, era) + INHERITED))?;
     }
     let remove =
         |it: PathBuf| if it.is_dir() { fs::remove_dir_all(it) } else { fs::remove_file(it) };
@@ -85,24 +95,28 @@ pub fn enter(node: &Node, record: &Record) -> Result<bool, Fault> {
         let unmark = fs::remove_file(data.join(MARK)).and_then(|()| files::sync_dir(&data));
         unmark.map_err(disk_fault(&data))?;
     }
-    Ok(is_founder)
+    Ok(())
 }
 
 /// Whether the data has yet to found the logs of the present era, or of a lane that is being added.
 fn may_found(node: &Node, record: &Record) -> Result<bool, Fault> {
     let (era, data) = (node.cluster.era_number(), node.folder.data_dir());
+    let (text, copy) = (mark_text(node, era), read_mark(node.folder.path())?);
+    let is_inherited = record.may_found || copy.strip_prefix(&text) == Some(INHERITED);
     if record.may_found && record.joins_in > era {
         return Ok(true);
-    } else if is_marked(node, node.folder.path(), era)? {
-        return is_marked(node, &data, era);
+    } else if copy == text {
+        return Ok(read_mark(&data)? == text);
     } else if record.may_found && record.joins_in == era {
         return Ok(true);
+    } else if !is_inherited && copy.strip_prefix(&text) != Some(UNDECIDED) {
+        return Ok(false);
     }
     let earlier = earlier_files(node).map_err(disk_fault(&data))?;
     let Some(newest) = earlier.into_iter().max_by_key(|it| era_of(it)) else { return Ok(false) };
     let dir = if era_of(&newest).is_some() { newest } else { data };
     // The logs of an earlier format may be unreadable. The program that wrote them has judged them.
-    Ok(are_intact(node, &dir)?.unwrap_or(record.may_found))
+    Ok(are_intact(node, &dir)?.unwrap_or(is_inherited))
 }
 
 /// `None` if the logs cannot be read.
@@ -139,19 +153,21 @@ fn mark_text(node: &Node, era: u32) -> String {
 }
 
 fn mark(node: &Node, era: u32) -> Result<(), Fault> {
-    for dir in [&node.folder.data_dir(), node.folder.path()] {
-        if !is_marked(node, dir, era)? {
-            sealed::write_doubled(&dir.join(MARK), &mark_text(node, era))
-                .map_err(disk_fault(dir))?;
-        }
+    let text = mark_text(node, era);
+    [&node.folder.data_dir(), node.folder.path()].iter().try_for_each(|it| write_mark(it, &text))
+}
+
+fn write_mark(dir: &Path, text: &str) -> Result<(), Fault> {
+    if read_mark(dir)? != text {
+        sealed::write_doubled(&dir.join(MARK), text).map_err(disk_fault(dir))?;
     }
     Ok(())
 }
 
-/// A damaged mark counts as none.
-fn is_marked(node: &Node, dir: &Path, era: u32) -> Result<bool, Fault> {
+/// Empty if there is none. A damaged mark counts as none.
+fn read_mark(dir: &Path) -> Result<String, Fault> {
     match sealed::read_doubled(&dir.join(MARK)) {
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(false),
-        text => Ok(text.map_err(disk_fault(dir))? == Some(mark_text(node, era))),
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(String::new()),
+        text => Ok(text.map_err(disk_fault(dir))?.unwrap_or_default()),
     }
 }

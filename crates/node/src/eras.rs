@@ -115,15 +115,14 @@ pub fn enter(node: &Node) -> Result<(), NodeError> {
     if record.era.is_none() {
         return Ok(());
     }
-    let is_done = match node.name {
+    match node.name {
         NodeId::Sequencer(..) => era_logs::enter(node, &record)?,
         NodeId::Replica(..) => {
             let file = RecordsFile::of(node, charter).filter(|_| record.may_found);
             file.iter().try_for_each(|it| it.found(node.cluster.topology()))?;
-            true
         }
-    };
-    match record.may_found && is_done {
+    }
+    match record.may_found {
         true => Record { may_found: false, ..record }.store(node.folder.path()),
         false => Ok(()),
     }

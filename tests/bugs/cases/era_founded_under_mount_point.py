@@ -44,8 +44,8 @@ if not CONTROL:
     early = cluster.write()
     cluster.mount(*sequencers)
     time.sleep(3)
-until(lambda: cluster.write() == "committed", 30)
-late, rows = cluster.write(), read_back(cluster, values)
+late = "committed" if until(lambda: cluster.write() == "committed", 30) else cluster.write()
+rows = read_back(cluster, values)
 conclude(
     early == "committed" or late != "committed" or rows != "whole",
     f"a write is {early} without the volumes, and {late} with them. Confirmed rows are {rows}",

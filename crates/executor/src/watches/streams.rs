@@ -47,11 +47,14 @@ pub struct Streams {
     written: Vec<StreamId>,
 }
 
+#[derive(Default)]
 struct Stream {
     tenant: Tenant,
     opened: Time,
     /// The updates that the caller has not taken.
     unread_bytes: usize,
+    /// Those of them that follow the last copy. If a large copy counted, the first change would cost another.
+    behind_bytes: usize,
     unsent: Vec<Vec<u8>>,
     wanted: BTreeMap<(Due, u64), Wanted>,
     cold: usize,
@@ -124,7 +127,10 @@ impl Streams {
             (Request::Cancel(id), Some(&mut Stream { tenant, .. })) => {
                 self.remove(stream, tenant, id, scheduler)
             }
-            (Request::Took(bytes), Some(open)) => open.unread_bytes -= bytes,
+            (Request::Took(bytes), Some(open)) => {
+                open.unread_bytes -= bytes;
+                open.behind_bytes = open.behind_bytes.min(open.unread_bytes);
+            }
             (Request::Close, Some(_)) => self.close(stream),
         }
     }
@@ -136,9 +142,7 @@ impl Streams {
             Account { weight, streams: 0, bytes: 0, paid_at: now }
         });
         account.streams += 1;
-        let (unread_bytes, unsent, wanted, cold) = Default::default();
-        self.open
-            .insert(stream, Stream { tenant, opened: now, unread_bytes, unsent, wanted, cold });
+        self.open.insert(stream, Stream { tenant, opened: now, ..Stream::default() });
     }
 
     fn add(
@@ -240,7 +244,7 @@ impl Streams {
                 ids.push(id);
             }
             let Some(open) = self.open.get(&stream) else { continue };
-            let keeps_up = open.unread_bytes < tuning.max_unread_watch_bytes
+            let keeps_up = open.behind_bytes < tuning.max_unread_watch_bytes
                 && self.accounts[&open.tenant].paid_at < now.time + tuning.patience;
             if let Tapped::Changes(epoch, changes, writes) = tapped
                 && keeps_up
@@ -341,7 +345,10 @@ impl Streams {
         let message = open.unsent.last_mut().expect("it has one");
         let before = message.len();
         update.push(ids, message);
-        open.unread_bytes += message.len() - before;
+        let added = message.len() - before;
+        open.unread_bytes += added;
+        open.behind_bytes =
+            if let Update::Copy(..) = update { 0 } else { open.behind_bytes + added };
     }
 
     pub fn send_heartbeats(&mut self) {

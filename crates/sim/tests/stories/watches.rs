@@ -182,6 +182,23 @@ fn a_slow_reader_gets_one_fresh_copy_in_place_of_its_changes() {
 }
 
 #[test]
+fn a_large_copy_that_is_still_on_its_way_costs_no_second_one() {
+    let mut market = Market::open();
+    let offers = market.offers.clone();
+    for offer in 0..20 {
+        market.write(Mutation::Put(format!("{offers}{offer}").into(), vec![1; 200_000].into()));
+    }
+    let call = market.world.open_watch_call(GAME, REPLICA);
+    market.world.stall_watch_call(call);
+    let watch = (call, market.world.add_watch(call, offers));
+    market.world.run_for(SECOND);
+    market.sell(0, "sold");
+    market.world.run_for(200 * MS);
+    market.world.demand_watches();
+    assert!(market.updates(watch).iter().map(|it| it.1).eq([true, false]));
+}
+
+#[test]
 fn a_watch_ends_when_its_slot_moves_and_the_others_go_on() {
     let mut market = Market::open();
     let (offers, visits) = (market.offers.clone(), market.world.tag_on(SHOP, "visits"));
