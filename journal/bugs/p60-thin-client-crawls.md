@@ -9,3 +9,5 @@
 **Tests.** `test_a_dead_partition_does_not_cost_a_link_for_each_refusal` in `tests/end-to-end/test_thin_clients.py`. It counts probes, since the script that found the fault judged latency.
 
 **Cost.** See H106.
+
+**Not shown.** The latency script was run twice after the fix, on a starved core, and passed neither time. One run timed out. The other gave means of 300 to 1,500 ms, also through a proxy, where no link ends any more. It needs a run on an idle core.
