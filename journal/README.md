@@ -126,6 +126,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [reading the tree before 0.2.0](reading-before-0.2.md) | what was removed, what was kept and why, and the golden files |
 | [a quicker suite](suite.md) | parts side by side, compiling once, and what stalled |
 | [delays and stages](stages.md) | a delay on every link, and timing requests without comparing clocks |
+| [the cost of 0.3.1](cost-of-0.3.1.md) | its fixes in turn with 0.3.0: checkout, reads, watches and HTTP as before, and a later feed |
 | [security](security.md), [on call](on-call.md), [building on it](building-on-it.md) | tokens, the console, the clients |
 
 ## Bugs
