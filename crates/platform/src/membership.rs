@@ -586,6 +586,8 @@ mod tests {
             let loaded = load_flipped(&[bit]).unwrap();
             assert!(loaded.fence == sound.fence && loaded.layout() == sound.layout(), "bit {bit}");
         }
+        // The spare would stand in for a file that is no longer text.
+        fs::remove_file(path.with_extension("new")).unwrap();
         for bit in 0..copy_bits {
             let loaded = load_flipped(&[bit, bit + copy_bits]);
             assert!(matches!(loaded, Err(MembershipError::Unreadable { .. })), "bit {bit}");

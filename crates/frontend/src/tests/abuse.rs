@@ -498,7 +498,8 @@ fn no_error_quotes_a_long_path_or_message() {
 fn a_method_that_is_spelt_with_escapes_is_no_method() {
     let node = Node::open();
     let mut link = node.link(WIDE_OPEN);
-    let stream = link.call("/lockstep.v1.Lockstep/%50ipeline", 0);
+    let speaks_grpc = b"\0\x0ccontent-type\x10application/grpc";
+    let stream = link.call_with("/lockstep.v1.Lockstep/%50ipeline", 0, speaks_grpc);
     link.frame(DATA, 0, stream, b"\0\0\0\0\x02\x0a\0");
     let (_, flags, _) =
         std::iter::repeat_with(|| link.next().unwrap()).find(|it| it.0 == HEADERS).unwrap();
