@@ -148,8 +148,14 @@ fn the_folders_of_0_3_0_open_whole() {
 }
 
 #[test]
+fn the_folders_of_0_3_1_open_whole() {
+    let (site, known) = unpack_folders("0.3.1");
+    assert_folders_open_whole(&site, &known);
+}
+
+#[test]
 fn a_backup_of_each_release_restores_whole() {
-    for release in ["0.2.0", "0.2.1", "0.3.0"] {
+    for release in ["0.2.0", "0.2.1", "0.3.0", "0.3.1"] {
         let (site, known) = unpack(release);
         fs::remove_dir_all(site.path("shop")).unwrap();
         site.expect(0, "restore --from vault --dir shop --partitions 1 --lanes 1");
