@@ -69,6 +69,8 @@ part/previous-program: part/all-targets
 part/drivers: part/test-tools
 part/test-protocol: part/previous-program
 part/lint: part/rocksdb-reader part/drivers
+# Each of these two keeps the cores busy. Together they starve each other's clusters.
+part/test-rust: part/test-clients
 
 # Two at once from 8 cores on, and no more: with all those clusters starting together, a slow disk stalls them all.
 waiting-parts: $(BUILDS:%=part/%)
