@@ -33,10 +33,10 @@ The client of 0.3.0 stays at such an endpoint and keeps its pool. Java's traced 
 | The first batch, Java, likewise | 150 | 19 failed | 48 failed | | |
 
 A time means a pass. The load changed from minute to minute, so only the figures of one row compare, and roughly.
-In seven more runs of the first batch, with and without *stay*, the client was too starved to connect within 5 s. A series with the client under `nice -n 6` gave one result in eight runs, and was discarded.
+In seven more runs of the first batch, with and without *stay*, the client was too starved to connect within 5 s. A series with the client under `nice -n 6` gave one result in seven runs, and was discarded.
 
-With *stay*, `test_doors.py` passed, and so did `thin_client_through_same_port`, `thin_client_counts_one_stranger_twice` and `thin_client_stays_at_cut_sequencer` for C#.
-That script for Java could not connect on the starved core. `thin_client_reads_a_copy` and the rest of `test_thin_clients.py` were not run to their end.
+With *stay*, `test_doors.py` passed, and so did `thin_client_reads_a_copy`, `thin_client_through_same_port`, `thin_client_counts_one_stranger_twice` and `thin_client_stays_at_cut_sequencer` for C#.
+That script for Java could not connect on the starved core. The rest of `test_thin_clients.py` was not run.
 
 **What to try next.** *Stay* does not help in the first second, when hardly a handshake has ended. Limit how many connections are opened at once, and start a copy's patience when it is sent.
 To compare fixes, starve the client by a fixed amount, on a core that nothing else uses.

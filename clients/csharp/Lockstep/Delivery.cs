@@ -35,7 +35,7 @@ internal static class Delivery
     public static async Task<Answer> RunAsync(Links links, Kind kind, Copier copier, long deadlineMs, CancellationToken cancel)
     {
         var (isInDoubt, saved, reason, patienceMs) = (false, default(Answer), default(Reason), (long)FirstPatienceMs);
-        var (beganMs, hasAskedAnother, hasStayed) = (Environment.TickCount64, false, false);
+        var (beganMs, hasAskedAnother) = (Environment.TickCount64, false);
         long LeftMs() => deadlineMs - Environment.TickCount64;
         Answer Conclude(Reason why) => saved ?? new(isInDoubt ? "unknown" : "refused", why);
         for (var tries = 0; ; tries++)
@@ -51,7 +51,6 @@ internal static class Delivery
             var answer = await links.Transport.ExchangeAsync(to, copy, waitMs, cancel).ConfigureAwait(false);
             if (answer.Body.Has("status")) link.HasAnswered = true;
             var (status, code) = (answer.Status, answer.Reason.Code);
-            if (status == "committed") link.HearCommit(wasNumbered: to.Attempt != "");
             if (status is "committed" or "aborted" || code == "expired" || (status == "saved" && kind == Kind.WriteUntilSaved)) return answer;
 
             saved ??= status == "saved" ? answer : null;
@@ -60,9 +59,7 @@ internal static class Delivery
             if (link.MayBeMistaken(reason, beganMs)) reason = new("unreachable", "no sequencer with this client's history could be reached", true);
             var isFinal = !reason.Retryable || Unretried.Contains(code);
             patienceMs *= code == "timeout" ? 2 : 1;
-            // Another link would cost every request a new connection. But a node can fail only some, so time is kept for one.
-            if (code == "timeout" && link.IsBusy && !hasStayed && LeftMs() > patienceMs) hasStayed = true;
-            else if (!isFinal || code == "history_changed") links.Leave(link, wasSilent: code == "timeout");
+            if (!isFinal || code == "history_changed") links.Leave(link, wasSilent: code == "timeout");
             // A sequencer that is cut off from the other lanes says this of partitions that serve.
             if (code == "partition_unavailable" && !hasAskedAnother) (hasAskedAnother, isFinal) = (true, !links.Suspect(link));
             var pauseMs = Random.Shared.Next(Math.Min(MaxBackOffMs, 5 << Math.Min(tries, 10)));

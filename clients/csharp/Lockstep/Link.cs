@@ -10,20 +10,9 @@ namespace Lockstep;
 /// <param name="Asked">When the description was asked for.</param>
 internal sealed record Link(string Address, string Node, string Identity, string Ticket, bool IsDirect, bool HasBoundedReads, Moment Asked)
 {
-    private const int BusyWithinMs = 500;
     private long attempts;
-    private long busyUntilMs;
 
     public bool HasAnswered { get; set; }
-
-    /// <summary>Whether its node has just committed a request. A copy that is late then waits in a queue, perhaps for a handshake.</summary>
-    public bool IsBusy => Environment.TickCount64 < Volatile.Read(ref busyUntilMs);
-
-    /// <summary>Behind a balancer, only a numbered copy has surely reached this node.</summary>
-    public void HearCommit(bool wasNumbered)
-    {
-        if (IsDirect || wasNumbered) Volatile.Write(ref busyUntilMs, Environment.TickCount64 + BusyWithinMs);
-    }
 
     /// <summary>A copy of the cluster says <c>history_changed</c> too. So that counts only from a proxy, or after a probe since that moment.</summary>
     public bool MayBeMistaken(Reason reason, long sinceMs) => reason.Code == "history_changed" && Identity != "" && Asked.MonotonicMs < sinceMs;

@@ -47,7 +47,6 @@ final class Delivery {
     private int tries;
     private boolean isInDoubt;
     private boolean hasAskedAnother;
-    private boolean hasStayed;
     private Answer saved;
     private Reason reason = Reason.passing("unreachable", "no sequencer that serves could be reached");
 
@@ -77,7 +76,6 @@ final class Delivery {
 
     private CompletableFuture<Answer> hear(Answer answer, Link link, String attempt) {
         if (answer.body().has("status")) link.hasAnswered().set(true);
-        if (answer.is("committed")) link.hearCommit(attempt != null);
         if (answer.is("committed") || answer.is("aborted") || answer.isExpired() || (answer.is("saved") && kind == Kind.WRITE_UNTIL_SAVED)) {
             return completedFuture(answer);
         }
@@ -89,9 +87,7 @@ final class Delivery {
         if (link.mayBeMistaken(reason, beganMs)) reason = Reason.passing("unreachable", "no sequencer with this client's history could be reached");
         boolean isFinal = !reason.retryable() || UNRETRIED.contains(code);
         if (code.equals("timeout")) patienceMs *= 2;
-        // Another link would cost every request a new connection. But a node can fail only some, so time is kept for one.
-        if (code.equals("timeout") && link.isBusy() && !hasStayed && deadlineMs - Seen.nowMs() > patienceMs) hasStayed = true;
-        else if (!isFinal || code.equals("history_changed")) links.leave(link, code.equals("timeout"));
+        if (!isFinal || code.equals("history_changed")) links.leave(link, code.equals("timeout"));
         // A sequencer that is cut off from the other lanes says this of partitions that serve.
         if (code.equals("partition_unavailable") && !hasAskedAnother) {
             hasAskedAnother = true;

@@ -15,10 +15,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param isDirect whether the address is its own, and not a balancer's or a tunnel's
  */
 record Link(String address, String node, String identity, String ticket, boolean isDirect, boolean hasBoundedReads,
-    Seen.Moment asked, AtomicLong attempts, AtomicBoolean hasAnswered, AtomicLong busyUntilMs) {
+    Seen.Moment asked, AtomicLong attempts, AtomicBoolean hasAnswered) {
     static final String NODE = "lockstep-node";
     static final String ATTEMPT = "lockstep-attempt";
-    private static final int BUSY_WITHIN_MS = 500;
 
     /** With an empty name, any node of the cluster will do. */
     static Map<String, String> naming(String node, String identity) {
@@ -26,16 +25,6 @@ record Link(String address, String node, String identity, String ticket, boolean
         if (!identity.isEmpty()) headers.put(NODE, node + "@" + identity);
         if (!identity.isEmpty() && !node.isEmpty()) headers.put("lockstep-forward", "1");
         return headers;
-    }
-
-    /** Whether its node has just committed a request. A copy that is late then waits in a queue, perhaps for a handshake. */
-    boolean isBusy() {
-        return Seen.nowMs() < busyUntilMs.get();
-    }
-
-    /** Behind a balancer, only a numbered copy has surely reached this node. */
-    void hearCommit(boolean wasNumbered) {
-        if (isDirect || wasNumbered) busyUntilMs.set(Seen.nowMs() + BUSY_WITHIN_MS);
     }
 
     /** A copy of the cluster says `history_changed` too. So that counts only from a proxy, or after a probe since that moment. */

@@ -201,7 +201,7 @@ final class Links {
         unwitnessed = 0;
         turn = Math.max(0, candidates.indexOf(address));
         link = new Link(address, node, isProxy ? "" : identity(), said.get("ticket").text(), isProxy || listed.contains(address),
-            said.get("bounded_reads").flag(), probe.asked(), new AtomicLong(), new AtomicBoolean(), new AtomicLong(Long.MIN_VALUE));
+            said.get("bounded_reads").flag(), probe.asked(), new AtomicLong(), new AtomicBoolean());
         return null;
     }
 
