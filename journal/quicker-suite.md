@@ -58,3 +58,10 @@ Sixteen scripts were all clear on a single core beside the stories. The fourteen
 | `node_modules` of the marketplace, which `npm ci` empties | installed once for each lock file |
 | ports 14000 to 19999, of the checker and the benchmark's tests | the scripts stay below 14000 |
 | the builds, which each part asked for again | `make --assume-old` |
+
+## The first whole run
+
+It ran beside compilers and other clusters, at loads of 100 to 300, and was stopped after 55 minutes. The scripts took 12 minutes. The clients' tests had done two thirds after 31, with six failures of timeouts, and the program's tests took over 30.
+
+**Six threads were spinning.** The mock S3 server of `bad_targets.rs` accepted on a listener that does not block, and outlived its test. From then on it took whatever cores it could get: 22 CPU-minutes in that run. It had done so in every earlier run too. The listener now blocks.
+The clients' and the program's tests also no longer run side by side.

@@ -16,4 +16,4 @@ A sequencer that hears of the era while its volume is away also founds once that
 **What remains.** 0.2.1 leaves no mark, so in its upgrade intact logs under a mount point pass for the volume's. That takes a majority that has once caught up without its volumes, and then the two faults.
 A new cluster or lane has no earlier data, so it is founded on whatever is mounted at that time.
 
-**One run of the script failed** at a load of 240 on 8 cores, with the rows whole. It had waited for a first commit, and then judged one more write, with a timeout of a second. Five more runs passed, and one of their logs shows leaders resigning for want of CPU, which is the likely cause. It now judges whether a write commits within 30 s.
+**One run of the script failed** at a load of 240 on 8 cores, with the rows whole. It had waited for a first commit, and then judged one more write, with a timeout of a second. Five more runs passed, and one of their logs shows leaders resigning for want of CPU, which is the likely cause. It now judges whether each of two writes commits within 30 s.

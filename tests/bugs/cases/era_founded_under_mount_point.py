@@ -44,7 +44,8 @@ if not CONTROL:
     early = cluster.write()
     cluster.mount(*sequencers)
     time.sleep(3)
-late = "committed" if until(lambda: cluster.write() == "committed", 30) else cluster.write()
+serves = all(until(lambda: cluster.write() == "committed", 30) for _ in range(2))
+late = "committed" if serves else cluster.write()
 rows = read_back(cluster, values)
 conclude(
     early == "committed" or late != "committed" or rows != "whole",

@@ -45,7 +45,8 @@ is_confirmed = answers[-1] in ("committed", "saved")
 
 cluster.mount(*sequencers)
 time.sleep(3)
-late = "committed" if until(lambda: cluster.write() == "committed", 30) else cluster.write()
+serves = all(until(lambda: cluster.write() == "committed", 30) for _ in range(2))
+late = "committed" if serves else cluster.write()
 rows = read_back(cluster, values)
 if exited := [it for it in names if not cluster.runs(it)]:
     say(exited, "have exited:", cluster.log(exited[0], 1).strip())

@@ -28,6 +28,8 @@ fn site_with(answer: fn(&TcpStream) -> io::Result<()>) -> Site {
         ("AWS_SECRET_ACCESS_KEY", "test".into()),
         ("NO_PROXY", "127.0.0.1".into()),
     ];
+    // The thread outlives its test, and must not spin.
+    listener.set_nonblocking(false).unwrap();
     thread::spawn(move || {
         for stream in listener.incoming().flatten() {
             BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
