@@ -18,3 +18,5 @@ A second credential for outages can leak too, and has the same problem. So such 
 - **What is left.** A member whose disk has gone back to before the revocation counts among those that accept.
 - **Cost.** A secure cluster's recovery needs the members to reach each other's API addresses, as revocations and the feed already do.
 - **Test.** `missed_revocation_recovers.py`. On 0.3.0 its `Announce` is stopped too, for want of a checked table. `revoked.rs` has that route.
+
+**It hid too much at first.** A note quotes keys in backticks, and commands too. So after a power cut, a secure cluster's status no longer said `lockstep recover`, which `recover_resumes_a_secure_cluster_…` caught. A note that quotes only commands and flags now stays whole for a token that may read.

@@ -128,10 +128,14 @@ impl Frontend {
     /// A report that names no key or tag, unless the client is known to be one that may read.
     pub(crate) async fn report_for(&self, client: &Client) -> Report {
         let mut report = self.report(&client.tenancy).await;
-        if !client.grant.rights.may_read() || !revocation::is_sure(self) {
+        let may_read = client.grant.rights.may_read();
+        if !may_read || !revocation::is_sure(self) {
             (report.busiest_keys, report.contended_sets) = Default::default();
             report.load.iter_mut().for_each(|load| load.procedures.clear());
-            for note in &mut report.notes {
+            // An operator needs a note's advice most when the node cannot be sure of any token.
+            let is_command = |it: &str| it.starts_with("lockstep ") || it.starts_with("--");
+            let is_advice = |note: &str| note.split('`').skip(1).step_by(2).all(is_command);
+            for note in report.notes.iter_mut().filter(|it| !(may_read && is_advice(it))) {
                 // A note quotes keys in backticks, which a key may hold too.
                 if let (Some(first), Some(last)) = (note.find('`'), note.rfind('`')) {
                     note.replace_range(first..=last, "...");
