@@ -27,6 +27,10 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [outside the core](outside-the-core.md) | what a trade costs the sequencers, the API and the client: compressing once, naps, and what is left |
 | [trailing replicas](trailing.md) | one pipeline, the hedge, and how a wrong loan is found and undone |
 | [thirty machines](thirty-machines.md) | what the fleet showed, and which switches helped |
+| [data says its format](data-says-its-format.md) | a store is converted as it is restored, and logs are founded only on marked data |
+| [a quicker suite](quicker-suite.md) | parts side by side, slow builds kept between clones, and six threads that spun |
+| [the thin clients' links](links-of-the-thin-clients.md) | how Java and C# choose and prove a sequencer |
+| [the tests of 0.3.1](independent-tests-of-0.3.1.md) | 31 finds, the changed tests, and the leads |
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
 | [lines of an export](export-lines.md) | carrying receipts and timers without breaking readers |
 | [records on disk](records-on-disk.md) | keeping only an index of dated ids in memory |

@@ -4,7 +4,6 @@
 
 | One page says | But |
 |---|---|
-| deploying: the clients read the program's three variables | none reads `LOCKSTEP_ENDPOINT` |
 | changelog: the clients retry `hot_key` | they retry no overload |
 | guarantees: give a sequencer 3 s to stop | the runbook needs 30 s behind a balancer |
 | guarantees: an id's position never changes | an import changes it (R58) |
