@@ -33,13 +33,13 @@ Each change to an existing test was read by a model that had not made it.
 | `abuse.rs`, `membership.rs`, the CSV's header | the old ones were wrong or outdated, and the new are as strict |
 | `inventory/tests.rs` | looser at first, and restored. Of a backup without marks, `--check` now vouches for less |
 | `imports.rs` | **weaker:** it adds `--keep-calls`, so a default import that is killed beside a dead partition is untested |
+| the checker's load | `enough` failed in both whole runs, in a hand of 11 s that is mostly without a majority: it had tried one or two `disable`s, which met a conflict or an outage. After the last fault, the load now goes on for up to a minute, until an `enable` has committed. No check, fault or seed has changed |
 | `test_game.py` | it no longer imports a default export by `--prefix` that has timers |
 
 ## Seen, and not traced
 
 - With three lanes, packed and under TLS, one `recover` after a power cut hung for 20 s, and service took over 30 s. A lighter run recovered 8 times of 8.
 - One run made no progress for 57 s, after faults in all three zones during a growth. It may have been the rig's own wait.
-- The checker failed `enough` once, on a starved machine. A hand of 11 s, much of it without a majority, had tried one `disable`, which met a conflict.
 - `test_haproxy` got three 503s once, on a starved core.
 
 ## Leads

@@ -117,6 +117,7 @@ func runCommand(args []string) error {
 				finishMoving = nodes.MoveSlots(load.Deadline)
 			}
 			faults.Run(nodes, clients, recorder, hand, *requiresContention)
+			clients.AwaitEnable()
 			finishMoving()
 			clients.Finish()
 			nodes.Verify()

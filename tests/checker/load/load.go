@@ -38,6 +38,7 @@ type Load struct {
 	newestEpoch      atomic.Uint64
 	logTimeMs        atomic.Uint64 // the newest that an HTTP answer has given
 	stopping, gaveUp atomic.Bool
+	hasEnabled       atomic.Bool // a procedure has been disabled, and enabled again
 	running          sync.WaitGroup
 
 	mutex   sync.Mutex

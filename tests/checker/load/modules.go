@@ -4,7 +4,11 @@
 
 package load
 
-import . "lockstep/checker/history"
+import (
+	"time"
+
+	. "lockstep/checker/history"
+)
 
 func modulesStep(c *client, w *world, index int) {
 	switch roll := c.Intn(100); {
@@ -65,9 +69,21 @@ func revise(c *client, w *world) {
 	answer := c.persist(c.load.newOperation(w.Name, "", request))
 	if answer.Status == Committed && request.Kind != RollBack {
 		w.disabled.Store(request.Kind == Disable)
+		c.load.hasEnabled.CompareAndSwap(false, request.Kind == Enable)
 	}
 	if answer.Status == Committed || answer.Code() == "version_conflict" {
 		w.version.CompareAndSwap(seen, request.Version)
+	}
+}
+
+// AwaitEnable lets the load go on until its rarest request has committed, which a short hand on a
+// busy machine does not reach. The check `enough` fails if it never does.
+func (l *Load) AwaitEnable() {
+	for end := time.Now().Add(time.Minute); !l.hasEnabled.Load() && time.Now().Before(end); {
+		if time.Duration(l.recorder.NowNs()) > Longest {
+			return
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
 }
 
