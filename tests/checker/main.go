@@ -117,8 +117,8 @@ func runCommand(args []string) error {
 				finishMoving = nodes.MoveSlots(load.Deadline)
 			}
 			faults.Run(nodes, clients, recorder, hand, *requiresContention)
-			clients.AwaitEnable()
 			finishMoving()
+			clients.AwaitEnable()
 			clients.Finish()
 			nodes.Verify()
 			return nil
