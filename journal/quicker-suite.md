@@ -65,3 +65,18 @@ It ran beside compilers and other clusters, at loads of 100 to 300, and was stop
 
 **Six threads were spinning.** The mock S3 server of `bad_targets.rs` accepted on a listener that does not block, and outlived its test. From then on it took whatever cores it could get: 22 CPU-minutes in that run. It had done so in every earlier run too. The listener now blocks.
 The clients' and the program's tests also no longer run side by side.
+
+## The second whole run
+
+With everything built, and nothing beside it until its last minutes, on 8 cores:
+
+| Part | From | Took |
+|---|---|---|
+| lint | 0:34 | 10:13 |
+| the scripts, 212 of them | 0:36 | 11:26 |
+| the clients | 0:36 | 10:53 |
+| the checker | 11:29 | 8:12 |
+| the other Rust tests | 12:43 | 9:05 |
+| the cores and the stories, at idle priority | 0:01 | about 31 |
+
+So the aim of 25 minutes is missed. The stories take about 100 CPU-minutes, and get only two cores until the rest has ended. A fresh clone adds 45 CPU-minutes of compiling, and a fresh machine RocksDB and 0.2.1. Neither was timed as a whole.
